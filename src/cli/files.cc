@@ -26,6 +26,7 @@ struct FilesOptions {
   std::string root;
   PeerChannel peer;
   std::string settlement;
+  std::string collector;
   std::vector<std::string> files;
   bool all = false;
   bool outgoing = false;
@@ -251,12 +252,14 @@ Status release(const FilesOptions& options) {
 
 Status take_over(const FilesOptions& options) {
   RM_ASSIGN(bank::Client client, options.gateway.client());
-  RM_ASSIGN(const bank::Answer answer,
-            client.ask(bank::peer_path("inbox", options.peer, "/lease/take-over"), boost::json::object()));
+  boost::json::object body;
+  if (!options.collector.empty()) body["collector"] = options.collector;
+  RM_ASSIGN(const bank::Answer answer, client.ask(bank::peer_path("inbox", options.peer, "/lease/take-over"), body));
   if (!answer.succeeded()) return answer.refusal();
   fmt::print(
-      "the next collector may go on without {0}. If this gateway loses its disk before {0} is back, start no other\n",
-      options.peer.label());
+      "{0} may go on without {1}, if it asks within 10 minutes. If this gateway loses its disk before {1} is back, "
+      "start no other\n",
+      options.collector.empty() ? "the next collector" : options.collector, options.peer.label());
   return {};
 }
 
@@ -308,9 +311,11 @@ void add_files(CLI::App& app) {
   options->gateway.add_options(releasing);
   on_run(releasing, [options] { return release(*options); });
 
-  CLI::App& taking = *files.add_subcommand("take-over", "Let a new collector go on while the sending bank is away");
+  CLI::App& taking = *files.add_subcommand("take-over", "Let one collector go on while the sending bank is away");
   taking.add_option("PEER", options->peer.peer, "The sending bank")->required();
   add_channel_option(taking, options->peer.channel);
+  taking.add_option("--collector", options->collector, "Its name, as its refusal gives it. Needed if several wait")
+      ->type_name("NAME");
   taking.footer("Example:\n  relaymesh files take-over bank-02");
   options->gateway.add_options(taking);
   on_run(taking, [options] { return take_over(*options); });

@@ -282,7 +282,7 @@ class GatewayCustody : public Custody {
                     Reply<ReceiptPage> reply) override {
     if (!(sent ? outboxes_.contains(peer) : inboxes_.contains(peer))) return reply(ReceiptPage{});
     vault_keeper(sent ? Side::kOutbox : Side::kInbox, peer)
-        .read(after, filter, sent ? outbox(peer).sender().receipted() : inbox(peer).receiver().durable(),
+        .read(after, filter, sent ? outbox(peer).sender().receipted() : inbox(peer).receiver().showable(),
               std::move(reply));
   }
 

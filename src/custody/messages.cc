@@ -51,9 +51,10 @@ enum PositionTag : uint8_t {
   kCollectedTag = 4,
   kPerhapsCollectedTag = 5,
   kPositionTurnTag = 6,
-  kPositionDropListTag = 7
+  kPositionDropListTag = 7,
+  kPositionAgreementTag = 8
 };
-enum EchoTag : uint8_t { kKeptTurnTag = 1 };
+enum EchoTag : uint8_t { kKeptTurnTag = 1, kEchoAgreementTag = 2 };
 enum NamesQuestionTag : uint8_t { kWantsHeadsTag = 1 };
 enum NamesAnswerTag : uint8_t { kCollectionsTag = 1, kFollowsDamageTag = 2, kHeadsTag = 3 };
 enum BatchTag : uint8_t { kNameTag = 1, kFirstChunkTag = 2, kDetailsTag = 3, kPassageTag = 5 };
@@ -83,6 +84,13 @@ void write_by_channel(Writer& writer, uint8_t tag, const ByChannel& numbers) {
 void write_drop_list(Writer& writer, uint8_t tag, const DropList& list) {
   if (list.version() > 0) write_extension(writer, tag, [&](Writer& value) { list.write(value); });
 }
+
+void write_agreement(Writer& writer, uint8_t tag, const std::optional<Agreement>& agreement) {
+  if (!agreement) return;
+  write_extension(writer, tag, [&](Writer& value) { write(value.varint(agreement->seq), agreement->stops); });
+}
+
+Agreement read_agreement(Reader& reader) { return {reader.varint(kMaxSeq), read_stops(reader)}; }
 
 void write_collections(Writer& writer, const Position& position) {
   ByChannel collected = position.unsigned_collected;
@@ -361,6 +369,7 @@ Bytes encode(const Question& question) {
                           }
                           write_collections(writer, position);
                           write_drop_list(writer, kPositionDropListTag, position.drop_list);
+                          write_agreement(writer, kPositionAgreementTag, position.agreement);
                         },
                         [&](const NamesQuestion& names) {
                           writer.varint(names.after).varint(names.through).varint(names.within.count());
@@ -375,6 +384,7 @@ Bytes encode(const Question& question) {
                         [&](const Echo& echo) {
                           writer.varint(echo.challenge);
                           if (echo.kept_turn > 0) write_count(writer, kKeptTurnTag, echo.kept_turn);
+                          write_agreement(writer, kEchoAgreementTag, echo.agreement);
                         },
                         [&](const Dates& dates) { write_dates(writer, dates); },
                         [&](const Correction& correction) { writer.text(correction.proof); },
@@ -402,8 +412,10 @@ std::optional<Question> decode_question(ByteView bytes) {
     if (position != nullptr && tag == kPerhapsCollectedTag) position->perhaps_collected = value.varint(kMaxSeq);
     if (position != nullptr && tag == kPositionTurnTag) position->turn = CollectorTurn::read(value);
     if (position != nullptr && tag == kPositionDropListTag) position->drop_list = DropList::read(value);
+    if (position != nullptr && tag == kPositionAgreementTag) position->agreement = read_agreement(value);
     auto* echo = std::get_if<Echo>(&question);
     if (echo != nullptr && tag == kKeptTurnTag) echo->kept_turn = value.varint();
+    if (echo != nullptr && tag == kEchoAgreementTag) echo->agreement = read_agreement(value);
     auto* names = std::get_if<NamesQuestion>(&question);
     if (names != nullptr && tag == kWantsHeadsTag) names->wants_heads = true;
     auto* recall = std::get_if<Recall>(&question);

@@ -116,6 +116,13 @@ struct HeadAnswer {
 
 inline constexpr size_t kMostHeadAnswerBytes = 1024;
 
+/// The outcomes that the sender has synced, through one batch that the receiver has too. No later disk of the
+/// receiver's can change them.
+struct Agreement {
+  uint64_t seq = 0;
+  Stops stops;
+};
+
 /// Tells the receiver how far it must come before it may say "nothing newer". Answered with no bytes.
 struct Position {
   uint64_t round = 0;  ///< The highest on a channel counts.
@@ -148,6 +155,8 @@ struct Position {
   std::optional<ChannelLists> lists;
   /// Until it has lapsed.
   DropList drop_list;
+  /// Only if some batch could be stopped, and never up to release 0.7.0. Echoes bring the later ones.
+  std::optional<Agreement> agreement;
 
   [[nodiscard]] Cursor furthest() const { return {std::max(receipted, offered), link}; }
 };
@@ -211,6 +220,7 @@ struct Echo {
   uint64_t challenge = 0;
   /// The number of a status's turn that is now synced, or zero.
   uint64_t kept_turn = 0;
+  std::optional<Agreement> agreement;
 };
 
 /// When the sender heard of each collection. The receiver's own dates are too late after a refill or a stop, and the
@@ -232,8 +242,8 @@ struct StopsQuestion {
   bool operator==(const StopsQuestion&) const = default;
 };
 
-/// The receiver's own proof, as JSON, that a batch is in doubt which its present disk has otherwise. Answered with no
-/// bytes, once it has put that right.
+/// The receiver's own proof, as JSON, of an outcome which its present disk has otherwise. Answered with no bytes, once
+/// it has put that right. Up to release 0.7.0, only "in doubt" is sent or taken.
 struct Correction {
   std::string proof;
 };

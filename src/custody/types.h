@@ -46,8 +46,6 @@ struct Era {
 };
 
 struct Options {
-  /// Of a lone store's folder. A restart or a rename keeps it, and a copy does not. Empty in a group.
-  std::string folder_identity;
   /// How long bytes are kept after they are collected. Only time while the gateway runs counts.
   Duration retention = 24h;
   /// How long after collection a name still means the same batch. Never less than `retention`.
@@ -113,6 +111,7 @@ struct Refusal {
     kTooLarge,            ///< 413
     kSpoolFull,           ///< 429
     kCatchingUp,          ///< 503
+    kInDoubt,             ///< 504: it may have had its effect.
     kDiskFailed,          ///< 507
   };
   Code code;

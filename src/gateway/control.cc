@@ -1,6 +1,5 @@
 #include "gateway/control.h"
 
-#include "base/folder_identity.h"
 #include "base/threads.h"
 #include "gateway/lasting_files.h"
 #include "gateway/reporting/ledger_members.h"
@@ -125,7 +124,6 @@ Status Control::open_lone_stores(store::DiskPtr disk) {
   for (size_t worker = 0; worker < stores.count(); ++worker) {
     Gateway& gateway = workers_.at(worker);
     custody::Options options = settings_.batches;
-    RM_ASSIGN(options.folder_identity, identity_of_folder(settings_.node.data_dir / node::kLoneFolder));
     options.commons = custody::make_commons(budgets, post_to(gateway.loop()));
     const auto serves = [&gateway, worker, of = worker_of_](NodeId peer) {
       return of(gateway.map().network, peer) == worker;

@@ -13,7 +13,6 @@ from pathlib import Path
 
 from banks import Bank, TwoBanks, contents_of, mark_done, multipart
 from fixture import PATIENCE_S, eventually, parallel_paths
-from known_bug import known_bug
 
 
 def numbers_in(folder: Path) -> list[int]:
@@ -415,7 +414,6 @@ class LoneGatewayTest(Collectors):
     def test_a_backups_own_last_collector_has_a_doubt_while_the_sender_is_away(self) -> None:
         self.start_former_collector_on_a_backup(keeps_folder=False)
 
-    @known_bug("shown twice")
     def test_a_snapshots_own_last_collector_has_a_doubt_while_the_sender_is_away(self) -> None:
         self.start_former_collector_on_a_backup(keeps_folder=True)
 

@@ -1,55 +1,7 @@
-#include "custody/inbox/collector_lease.h"
-
-#include "custody/two_banks.h"
+#include "custody/collector_leases.h"
 
 namespace relaymesh::testing {
 namespace {
-
-using custody::LeaseGrant;
-using custody::LeaseId;
-using custody::LeaseStatus;
-
-class CollectorLeases : public ::testing::Test, public TwoBanks {
- protected:
-  using Taken = std::variant<LeaseGrant, LeaseStatus>;
-  static constexpr Duration kTerm = 10s;
-
-  CollectorLeases() { put_all({"a", "b", "c", "d"}); }
-
-  custody::CollectorLease& lease() { return beta->collector_lease(kAlpha); }
-
-  custody::Outcome<Taken> ask(const std::string& collector, uint64_t after = 0, std::optional<uint64_t> through = 0) {
-    return await<Taken>([&](auto reply) { lease().take({collector, kTerm, through, after}, reply); });
-  }
-  LeaseGrant take(const std::string& collector, uint64_t after = 0) {
-    return std::get<LeaseGrant>(ask(collector, after).value());
-  }
-  bool must_wait(const std::string& collector, uint64_t after = 0) {
-    return std::holds_alternative<LeaseStatus>(ask(collector, after).value());
-  }
-  bool claim(const LeaseId& id, uint64_t through) { return renew(id, {through}).value(); }
-  custody::Outcome<bool> renew(const LeaseId& id, custody::Reach reach) {
-    return await<bool>([&](auto reply) { lease().renew(id, reach, reply); });
-  }
-  bool release(const LeaseId& id, uint64_t through) {
-    return await<bool>([&](auto reply) { lease().release(id, through, reply); }).value();
-  }
-  /// A whole run of one collector. Gives what it was told of the others.
-  custody::Reach hand_over(const std::string& collector, uint64_t through) {
-    const LeaseGrant grant = take(collector);
-    EXPECT_TRUE(claim({grant.number, collector}, through));
-    EXPECT_TRUE(release({grant.number, collector}, through));
-    return grant.others;
-  }
-  SimulatedDisk::Image back_up() {
-    time.run_for(3s);
-    return beta.disk.snapshot();
-  }
-  void go_back_to(const SimulatedDisk::Image& image) {
-    restart(beta, image);
-    connect();
-  }
-};
 
 TEST_F(CollectorLeases, SecondCollectorWaitsForAsLongAsTheFirstIsHeard) {
   EXPECT_EQ(take("first").number, 1);
@@ -75,9 +27,10 @@ TEST_F(CollectorLeases, TakeoverTellsWhatWasClaimedAndFencesTheFirstCollector) {
   EXPECT_FALSE(release({1, "first"}, 0));
 }
 
-TEST_F(CollectorLeases, SameNameResumesAtOnceBeforeTheGatewayHasCaughtUp) {
+TEST_F(CollectorLeases, SameNameResumesAtOnceAfterARestart) {
   take("first");
   restart(beta);
+  connect();
   EXPECT_TRUE(claim({1, "first"}, 2));
   const LeaseGrant grant = take("first");
   EXPECT_EQ(grant.number, 2);
@@ -114,14 +67,15 @@ TEST_F(CollectorLeases, ResumingOnAnOldDiskKeepsThePresumptionForTheRefill) {
   EXPECT_EQ(take("second").others.through, 5);
 }
 
-TEST_F(CollectorLeases, ReleaseTakesBackUnusedClaimsAndOutlastsARestart) {
+TEST_F(CollectorLeases, ReleaseTakesBackUnusedClaimsAndOutlastsAFailover) {
+  form_group();
   take("first");
   EXPECT_TRUE(claim({1, "first"}, 4));
   EXPECT_TRUE(release({1, "first"}, 1));
   EXPECT_TRUE(release({1, "first"}, 0));
   EXPECT_FALSE(claim({1, "first"}, 2));
-  for (int start = 0; start < 2; ++start) restart(beta);
-  connect();
+  for (int start = 0; start < 2; ++start) fail_over();
+  EXPECT_FALSE(claim({1, "first"}, 2));
   EXPECT_EQ(take("second").others.through, 1);
 }
 
@@ -215,14 +169,99 @@ TEST_F(CollectorLeases, BackupFromBetweenTwoRunsOfOneCollectorIsNoticed) {
   EXPECT_EQ(take("new").others.through, 4);
 }
 
-TEST_F(CollectorLeases, PlainRestartsGiveTheNextCollectorNoDoubt) {
+TEST_F(CollectorLeases, RestartsGiveAnotherCollectorADoubtAndTheLastNone) {
   hand_over("first", 1);
   restart(alpha);
   restart(beta);
   connect();
-  const LeaseGrant grant = take("second");
-  EXPECT_EQ(grant.others.through, 1);
+  put_all({"e"});
+  EXPECT_EQ(hand_over("second", 0).through, 4);
+  const LeaseGrant grant = take("first");
+  EXPECT_EQ(grant.others.through, 0);
   EXPECT_EQ(grant.lost_through, 0);
+}
+
+TEST_F(CollectorLeases, RestartGivesAnInboxsFirstCollectorNoDoubt) {
+  restart(beta);
+  connect();
+  const LeaseGrant grant = take("first");
+  EXPECT_EQ(grant.others.through, 0);
+  EXPECT_EQ(grant.lost_through, 0);
+}
+
+TEST_F(CollectorLeases, LastCollectorsLeaseOutlastsARestartAndWaitsForTheSender) {
+  const LeaseId id{take("only").number, "only"};
+  ASSERT_TRUE(claim(id, 1));
+  restart(beta);
+  EXPECT_THAT(renew(id, {2}), IsRefused(custody::Refusal::Code::kCatchingUp));
+  EXPECT_THAT(may_collect(id), IsRefused(custody::Refusal::Code::kCatchingUp));
+  connect();
+  EXPECT_TRUE(claim(id, 2));
+  EXPECT_TRUE(may_collect(id).value());
+}
+
+TEST_F(CollectorLeases, HolderThatMakesNoClaimsIsNotRenewedAfterAStartUntilTheSenderIsHeard) {
+  ASSERT_TRUE(ask("only", 0, std::nullopt));
+  restart(beta);
+  EXPECT_THAT(renew({1, "only"}, {}), IsRefused(custody::Refusal::Code::kCatchingUp));
+  connect();
+  EXPECT_TRUE(claim({1, "only"}, 0));
+}
+
+TEST_F(CollectorLeases, FailoverNeedsNoSender) {
+  form_group();
+  const LeaseId id{take("only").number, "only"};
+  ASSERT_TRUE(claim(id, 1));
+  kill(alpha);
+  restart(beta);
+  const Instant started = time.now();
+  EXPECT_TRUE(claim(id, 2));
+  EXPECT_TRUE(may_collect(id).value());
+  EXPECT_LT(time.now() - started, 100ms);
+}
+
+TEST_F(CollectorLeases, ChannelThatHasEndedNeedsNoSender) {
+  hand_over("only", 1);
+  set_sessions({});
+  kill(alpha);
+  restart(beta);
+  const LeaseId id{take("only").number, "only"};
+  EXPECT_TRUE(claim(id, 2));
+  EXPECT_TRUE(may_collect(id).value());
+  EXPECT_TRUE(release(id, 0));
+  EXPECT_EQ(take("other").others.through, 4);
+}
+
+TEST_F(CollectorLeases, SupersededLeaseCollectsNothingAfterARestore) {
+  const LeaseId former{take("former").number, "former"};
+  ASSERT_TRUE(claim(former, 1));
+  const auto backup = back_up();
+  time.run_for(kTerm);
+  hand_over("holder", 3);
+  restart(beta, backup);
+  std::optional<bool> stood;
+  lease().before_collection(former, [&](const auto& answer) { stood = answer.value(); });
+  time.run_for(1s);
+  connect();
+  EXPECT_EQ(stood, false);
+}
+
+TEST_F(CollectorLeases, TakeoverTellsOfClaimsThatWereMadeBehindALeaseThatNobodyGot) {
+  form_group();
+  hand_over("two", 1);
+  const LeaseId one{take("one").number, "one"};
+  ASSERT_TRUE(claim(one, 2));
+  const auto others = back_up();
+  time.run_for(kTerm);
+  take("two");
+  const auto survivor = back_up();
+  go_back_to(others);
+  ASSERT_TRUE(claim(one, 3));
+  beta.options.era = custody::Era{2, true};
+  go_back_to(survivor);
+  EXPECT_FALSE(claim({one.number + 1, "two"}, 3));
+  EXPECT_EQ(hand_over("two", 0).through, 4);
+  EXPECT_EQ(take("one").others.through, 1);
 }
 
 TEST_F(CollectorLeases, BackupsHolderClaimsNothingBeforeTheSenderIsHeard) {
@@ -253,9 +292,11 @@ TEST_F(CollectorLeases, ChangeOfCollectorWaitsForTheSenderAndTheLastCollectorDoe
   EXPECT_EQ(hand_over("second", 3).through, 2);
 }
 
-TEST_F(CollectorLeases, FirstCollectorGoesOnWhileTheSenderIsAwayAndIsStoredOnItsReturn) {
+TEST_F(CollectorLeases, FirstCollectorWaitsForTheSenderOrTheStaffAndIsStoredOnItsReturn) {
   const auto backup = back_up();
   kill(alpha);
+  EXPECT_THAT(ask("first", 0, 1), IsRefused(custody::Refusal::Code::kCatchingUp));
+  ASSERT_TRUE(lease().waive_sender());
   hand_over("first", 2);
   ASSERT_TRUE(start(alpha));
   connect();
@@ -263,180 +304,42 @@ TEST_F(CollectorLeases, FirstCollectorGoesOnWhileTheSenderIsAwayAndIsStoredOnIts
   EXPECT_EQ(take("second").others.through, 4);
 }
 
-class CopiedStore : public CollectorLeases {
- protected:
-  CopiedStore() {
-    beta.options.folder_identity = "original";
-    restart(beta);
-    connect();
-  }
-  void restore_while_the_sender_is_away(const SimulatedDisk::Image& image) {
-    kill(alpha);
-    beta.options.folder_identity = "copy";
-    restart(beta, image);
-  }
-  /// The backup lacks batch 5, and the sender misses that run.
-  void restore_after_a_later_batch_is_handed_over_by(const std::string& collector) {
-    const auto backup = back_up();
-    put_all({"e"});
-    kill(alpha);
-    hand_over(collector, 5);
-    restore_while_the_sender_is_away(backup);
-  }
-  void let_the_sender_return() {
-    ASSERT_TRUE(start(alpha));
-    connect();
-  }
-  bool is_held(const std::string& collector) {
-    const auto claimed = renew({take(collector).number, collector}, {4});
-    return !claimed && claimed.error().code == custody::Refusal::Code::kCatchingUp;
-  }
-};
-
-TEST_F(CopiedStore, HoldsItsLastCollectorThroughARestartUntilTheSenderNamesALaterOne) {
-  hand_over("former", 1);
-  const auto backup = back_up();
-  hand_over("holder", 3);
-  restore_while_the_sender_is_away(backup);
-  EXPECT_TRUE(is_held("former"));
-  restart(beta);
-  EXPECT_TRUE(is_held("former"));
-  let_the_sender_return();
-  EXPECT_EQ(hand_over("former", 4).through, 4);
-}
-
-TEST_F(CopiedStore, GivesItsLastCollectorNoDoubtAndHoldsItOnlyOnce) {
-  hand_over("only", 1);
-  restore_while_the_sender_is_away(back_up());
-  let_the_sender_return();
-  EXPECT_EQ(hand_over("only", 2).through, 0);
-  kill(alpha);
-  restart(beta);
-  EXPECT_FALSE(is_held("only"));
-}
-
-TEST_F(CopiedStore, LetsTheStaffGoOnWithoutTheSender) {
-  hand_over("only", 1);
-  restore_while_the_sender_is_away(back_up());
-  lease().waive_sender();
-  hand_over("only", 2);
-  restart(beta);
-  EXPECT_FALSE(is_held("only"));
-}
-
-TEST_F(CopiedStore, TellsAnotherCollectorOfARunThatTheSenderMissed) {
+TEST_F(CollectorLeases, StandbyCannotUseATakeOverThatIsMeantForAnother) {
   hand_over("first", 1);
-  const auto backup = back_up();
   kill(alpha);
-  hand_over("first", 3);
-  restore_while_the_sender_is_away(backup);
-  let_the_sender_return();
-  EXPECT_EQ(take("second").others.through, 4);
+  for (const char* name : {"meant", "standby"})
+    EXPECT_THAT(ask(name, 0, 2), IsRefused(custody::Refusal::Code::kCatchingUp));
+  EXPECT_THAT(lease().waive_sender(), IsRefused(custody::Refusal::Code::kInvalid));
+  ASSERT_TRUE(lease().waive_sender("meant"));
+  EXPECT_THAT(ask("standby", 0, 2), IsRefused(custody::Refusal::Code::kCatchingUp));
+  hand_over("meant", 2);
 }
 
-TEST_F(CopiedStore, GivesTheHolderOfAnOpenLeaseNoDoubtForTheCollectorBeforeIt) {
-  hand_over("former", 1);
-  const LeaseGrant first = take("holder");
-  ASSERT_TRUE(claim({first.number, "holder"}, 2));
-  restore_while_the_sender_is_away(back_up());
-  let_the_sender_return();
-  const LeaseGrant second = take("holder");
-  EXPECT_EQ(second.others.through, 1);
-  EXPECT_EQ(second.others.stamp, first.others.stamp);
-}
-
-TEST_F(CopiedStore, TellsAFormerCollectorOfWhatTheHolderOfAnOpenLeaseDidWhileTheSenderWasAway) {
-  hand_over("former", 1);
-  ASSERT_TRUE(claim({take("holder").number, "holder"}, 2));
-  const auto backup = back_up();
-  kill(alpha);
-  hand_over("holder", 4);
-  restore_while_the_sender_is_away(backup);
-  let_the_sender_return();
-  time.run_for(kTerm);
-  EXPECT_EQ(take("former").others.through, 4);
-}
-
-TEST_F(CopiedStore, TellsTheHolderOfAnOpenLeaseThatTheFormerCollectorCameBack) {
-  hand_over("former", 1);
-  ASSERT_TRUE(claim({take("holder").number, "holder"}, 2));
-  const auto backup = back_up();
-  time.run_for(kTerm);
-  hand_over("former", 4);
-  restore_while_the_sender_is_away(backup);
-  EXPECT_TRUE(is_held("holder"));
-  let_the_sender_return();
-  EXPECT_EQ(take("holder").others.through, 4);
-}
-
-TEST_F(CopiedStore, TellsAHolderThatHadClaimedNothingOfARunThatTheSenderMissed) {
-  hand_over("last", 1);
-  take("standby");
-  const auto backup = back_up();
-  kill(alpha);
-  time.run_for(kTerm);
-  hand_over("last", 4);
-  restore_while_the_sender_is_away(backup);
-  let_the_sender_return();
-  EXPECT_EQ(take("standby").others.through, 4);
-}
-
-TEST_F(CopiedStore, TellsAFormerCollectorOfBatchesThatTheSenderGivesBack) {
-  hand_over("former", 1);
-  const custody::Reach told = hand_over("last", 4);
-  restore_after_a_later_batch_is_handed_over_by("last");
-  let_the_sender_return();
-  restart(beta);
-  connect();
-  EXPECT_EQ(hand_over("former", 0).through, 5);
-  EXPECT_EQ(hand_over("last", 5), told);
-}
-
-TEST_F(CopiedStore, EndsALeaseThatWasGrantedBeforeTheSenderGaveBatchesBack) {
-  hand_over("former", 1);
-  hand_over("last", 4);
-  hand_over("former", 0);
-  restore_after_a_later_batch_is_handed_over_by("last");
-  const LeaseId early{take("former").number, "former"};
-  let_the_sender_return();
-  EXPECT_FALSE(claim(early, 5));
-  EXPECT_EQ(take("former").others.through, 5);
-}
-
-TEST_F(CopiedStore, TellsAFormerCollectorOfALastOneThatHadTakenBackItsClaim) {
-  hand_over("former", 4);
-  const LeaseId last{take("last").number, "last"};
-  ASSERT_TRUE(claim(last, 4));
-  ASSERT_TRUE(release(last, 0));
-  restore_after_a_later_batch_is_handed_over_by("last");
-  let_the_sender_return();
-  EXPECT_EQ(take("former").others.through, 5);
-}
-
-TEST_F(CopiedStore, TellsAFormerCollectorOfBatchesThatComeBackAfterTheStaffLetTheLastGoOn) {
-  hand_over("former", 1);
-  hand_over("last", 3);
-  restore_after_a_later_batch_is_handed_over_by("last");
-  lease().waive_sender();
-  hand_over("last", 4);
-  restart(beta);
-  let_the_sender_return();
-  EXPECT_EQ(take("former").others.through, 5);
-}
-
-TEST_F(CopiedStore, IsNotPresumedAfterAPlainRestart) {
+TEST_F(CollectorLeases, TakeOverThatNobodyUsesLapses) {
   hand_over("first", 1);
-  restart(beta);
-  connect();
-  const LeaseGrant grant = take("second");
-  EXPECT_EQ(grant.others.through, 1);
-  EXPECT_EQ(grant.lost_through, 0);
+  ASSERT_TRUE(lease().waive_sender());
+  time.run_for(11min);
+  kill(alpha);
+  EXPECT_THAT(ask("second", 0, 2), IsRefused(custody::Refusal::Code::kCatchingUp));
+}
+
+TEST_F(CollectorLeases, ClaimThatIsStoredButNotConfirmedByTheSenderIsInDoubtAndNotRefused) {
+  hand_over("first", 1);
+  const LeaseId second{take("second").number, "second"};
+  const uint64_t commits = beta->disk_stats().commits;
+  std::optional<custody::Outcome<bool>> answer;
+  lease().renew(second, {2}, [&](const auto& given) { answer = given; });
+  ASSERT_TRUE(time.run_until([&] { return beta->disk_stats().commits > commits; }, 1s));
+  kill(alpha);
+  time.run_for(kTerm);
+  ASSERT_TRUE(answer);
+  EXPECT_THAT(answer.value_or(true), IsRefused(custody::Refusal::Code::kInDoubt));
 }
 
 TEST_F(CollectorLeases, StaffCanLetOneChangeGoOnWithoutTheSender) {
   hand_over("first", 1);
   kill(alpha);
-  lease().waive_sender();
+  ASSERT_TRUE(lease().waive_sender());
   hand_over("second", 2);
   hand_over("second", 3);
   EXPECT_THAT(renew({take("third").number, "third"}, {4}), IsRefused(custody::Refusal::Code::kCatchingUp));

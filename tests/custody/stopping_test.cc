@@ -1,6 +1,7 @@
 #include <boost/json.hpp>
 
 #include "custody/exporting.h"
+#include "custody/inbox/collector_lease.h"
 #include "custody/two_banks.h"
 
 namespace relaymesh::testing {
@@ -177,6 +178,133 @@ TEST_F(Stopping, ABackupWithADecisionThatTheSenderNeverHeardIsPutRight) {
   connect();
   EXPECT_THAT(put("next"), HasReceipt(4));
   EXPECT_EQ(fate_of("stored"), Fate::kInDoubt);
+}
+
+/// Batch 2 is decided on a disk that the sender never hears, and decided otherwise on the next.
+class UnheardOutcome : public Stopping {
+ protected:
+  UnheardOutcome() {
+    put_all({"agreed"});
+    time.run_for(1s);
+  }
+
+  SimulatedDisk::Image deliver_unheard(uint64_t through) {
+    connect(0s);
+    channel->loses_statuses = true;
+    EXPECT_TRUE(time.run_until([&] { return beta->inbox_stats(from_alpha).last_seq == through; }, 1s));
+    channel.reset();
+    time.run_for(1s);
+    return beta.disk.snapshot();
+  }
+  SimulatedDisk::Image store_and_then_stop() {
+    channel.reset();
+    put_expiring("pay", 5s).value();
+    SimulatedDisk::Image unheard = deliver_unheard(2);
+    restart(beta, {});
+    time.run_for(10s);
+    connect();
+    EXPECT_EQ(fate_of("pay"), Fate::kInDoubt);
+    return unheard;
+  }
+  /// A sender that forgets its withdrawal stands for a receiver's clock that was fast.
+  SimulatedDisk::Image stop_and_then_store() {
+    channel.reset();
+    for (const char* id : {"pay", "next"}) put(id, 0s).value();
+    const SimulatedDisk::Image pending = alpha.disk.snapshot();
+    withdraw("pay", 0s).value();
+    SimulatedDisk::Image unheard = deliver_unheard(3);
+    restart(alpha, pending);
+    restart(beta, {});
+    connect();
+    EXPECT_EQ(fate_of("pay"), Fate::kStored);
+    return unheard;
+  }
+
+  void expect_withheld() {
+    EXPECT_EQ(value_of(get(1)).info.id, "agreed");
+    EXPECT_THAT(get(2), IsRefused(kCatchingUp));
+    EXPECT_THAT(beta->proof(from_alpha, 2), IsRefused(kCatchingUp));
+    EXPECT_THAT(beta->find_received(from_alpha, "pay"), IsRefused(kCatchingUp));
+    EXPECT_EQ(beta->list(from_alpha, 0).value().size(), 1);
+    EXPECT_THAT(beta->list(from_alpha, 1), IsRefused(kCatchingUp));
+    EXPECT_THAT(collect(2), IsRefused(kCatchingUp));
+    const auto page =
+        await<custody::ReceiptPage>([&](auto reply) { beta->all_receipts(from_alpha, false, {}, {}, reply); });
+    EXPECT_EQ(page.value().receipts.size(), 1);
+  }
+  /// It looks after every event, as the sender returns.
+  Fate first_shown() {
+    connect(0s);
+    EXPECT_TRUE(time.run_until([&] { return beta->proof(from_alpha, 2).has_value(); }, 1min));
+    return beta->proof(from_alpha, 2).value().fate();
+  }
+};
+
+TEST_F(UnheardOutcome, OfAPaymentThatWasStoppedIsNeverServed) {
+  restart(beta, store_and_then_stop());
+  expect_withheld();
+  EXPECT_EQ(first_shown(), Fate::kInDoubt);
+}
+
+TEST_F(UnheardOutcome, OfAPaymentThatHasAReceiptIsNeverShownAndTheChannelGoesOn) {
+  restart(beta, stop_and_then_store());
+  expect_withheld();
+  EXPECT_EQ(first_shown(), Fate::kStored);
+  EXPECT_THAT(put("later"), HasReceipt(4));
+  beta.disk.lose_power();
+  restart(beta);
+  connect();
+  EXPECT_THAT(inbox(), ::testing::ElementsAre("agreed", "pay", "next", "later"));
+}
+
+TEST_F(UnheardOutcome, IsNotShownByTheDiskThatDecidesAgain) {
+  channel.reset();
+  put_expiring("pay", 5s).value();
+  const SimulatedDisk::Image first = deliver_unheard(2);
+  restart(beta, {});
+  time.run_for(10s);
+  deliver_unheard(2);
+  // A reader that stepped over it now would lose a payment that is about to get its receipt.
+  EXPECT_THAT(get(2), IsRefused(kCatchingUp));
+  restart(beta, first);
+  connect();
+  EXPECT_EQ(fate_of("pay"), Fate::kStored);
+}
+
+TEST_F(UnheardOutcome, IsShownOnTheStaffsWord) {
+  channel.reset();
+  put("pay", 0s).value();
+  deliver_unheard(2);
+  restart(beta);
+  expect_withheld();
+  ASSERT_TRUE(beta->collector_lease(from_alpha).waive_sender());
+  EXPECT_EQ(value_of(get(2)).info.id, "pay");
+}
+
+TEST_F(UnheardOutcome, IsShownAfterAFailoverButNotAfterATakeover) {
+  beta.options.era = custody::Era{1, false};
+  restart(beta);
+  connect();
+  channel.reset();
+  put("pay", 0s).value();
+  deliver_unheard(2);
+  beta.options.takes_over_live_store = true;
+  restart(beta);
+  EXPECT_EQ(value_of(get(2)).info.id, "pay");
+  beta.options.era = custody::Era{2, true};
+  restart(beta);
+  expect_withheld();
+}
+
+TEST_F(Stopping, ARestartShowsWhatBothBanksHaveThoughTheSenderIsAway) {
+  EXPECT_THAT(put("stored"), HasReceipt(1));
+  EXPECT_THAT(put_expiring("late", FakeChannel::kDelay, 60s), HasReceipt(2));
+  time.run_for(500ms);
+  kill(alpha);
+  beta.disk.lose_power();
+  restart(beta);
+  EXPECT_EQ(value_of(get(1)).info.id, "stored");
+  EXPECT_THAT(get(2), IsRefused(kStopped));
 }
 
 TEST_F(Stopping, TheProofOfAVoidBatchCannotBeMadeIntoAReceipt) {

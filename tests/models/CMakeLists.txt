@@ -3,7 +3,7 @@ if(RELAYMESH_SANITIZE)
   return()
 endif()
 
-foreach(model group roster banks takeover commit receipt)
+foreach(model group roster banks takeover commit receipt lease)
   add_executable(model_${model} ${model}.cc)
 endforeach()
 

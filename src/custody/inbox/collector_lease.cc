@@ -16,6 +16,7 @@ CollectorLease::CollectorLease(StoreContext& context, InboxBook& book, Receiver&
       receiver_(receiver),
       awaiting_sender_(context.runtime),
       durable_at_start_(book.last()),
+      alias_at_start_(book.lease().turn.alias),
       started_at_(context.runtime.now()),
       heard_at_(started_at_) {}
 
@@ -42,6 +43,8 @@ uint64_t CollectorLease::within_chain(uint64_t through) const {
 void CollectorLease::follow_receiver() {
   if (receiver_.has_all() && !last_at_start_) last_at_start_ = receiver_.durable();
   follow_senders_turn();
+  follow_start();
+  if (receiver_.position()) awaiting_sender_.wake(0, receiver_.position()->turn ? book_.lease().kept_turn : kMaxSeq);
   const uint64_t claimed = within_chain(book_.lease().claimed.through);
   const uint64_t lost = std::max(book_.lease().lost_through, receiver_.once_released().seq);
   if (claimed == book_.lease().claimed.through && lost == book_.lease().lost_through) return;
@@ -70,7 +73,7 @@ bool CollectorLease::resumes(const LeaseRequest& request) const {
   return request.after == 0 && (last.number == 0 ? request.stamp != 0 : request.collector == last.collector);
 }
 
-std::optional<Outcome<CollectorLease::Taken>> CollectorLease::obstacle_to(const LeaseRequest& request) const {
+std::optional<Outcome<CollectorLease::Taken>> CollectorLease::obstacle_to(const LeaseRequest& request) {
   if (const Outcome<void> writable = check_writable(); !writable) return tl::unexpected(writable.error());
   if (resumes(request)) return std::nullopt;
   if (const LeaseStatus held = status(); held.held_for > Duration()) return held;
@@ -78,12 +81,16 @@ std::optional<Outcome<CollectorLease::Taken>> CollectorLease::obstacle_to(const 
   const Duration grace = started_at_ + request.term - context_.runtime.now();
   if (request.after > book_.lease().number && grace > Duration()) return LeaseStatus{.held_for = grace};
   // It must wait until this gateway knows whether its disk has gone back.
-  if (!receiver_.settled_collection()) return context_.refuse_catching_up(book_.label());
+  if (receiver_.settled_collection()) return std::nullopt;
+  if (start_ == Start::kCaughtUp || context_.runtime.now() < started_at_ + kConfirmationPatience)
+    return context_.refuse_catching_up(book_.label());
+  if (!use_waiver(request.collector)) return refuse_without_sender(request.collector, Refusal::Code::kCatchingUp);
+  go_on_unaided();
   return std::nullopt;
 }
 
 void CollectorLease::take(const LeaseRequest& request, Reply<Taken> reply) {
-  follow_folder();
+  follow_start();
   if (request.through == 0 || obstacle_to(request)) return grant(request, std::move(reply));
   before_claim(request.collector, [this, request, reply = std::move(reply)](const Outcome<void>& free) {
     free ? grant(request, reply) : reply(tl::unexpected(free.error()));
@@ -125,10 +132,17 @@ void CollectorLease::renew(const LeaseId& id, Reach claim, Reply<bool> reply) {
   if (context_.displaced) return reply(context_.refuse_catching_up(book_.label()));
   if (!stands(id)) return reply(false);
   heard_at_ = context_.runtime.now();
-  if (claim.through == 0) return reply(true);
-  follow_folder();
+  // A holder that makes no claims hands over for as long as its lease is renewed.
+  if (claim.through == 0) return book_.lease().makes_claims ? reply(true) : before_collection(id, std::move(reply));
   before_claim(id.collector, [this, id, claim, reply = std::move(reply)](const Outcome<void>& free) {
     free ? record_claim(id, claim, reply) : reply(tl::unexpected(free.error()));
+  });
+}
+
+void CollectorLease::before_collection(const LeaseId& id, Reply<bool> reply) {
+  if (!stands(id)) return reply(false);
+  await_start(id.collector, [this, id, reply = std::move(reply)](const Outcome<void>& free) {
+    reply(free.map([&] { return stands(id); }));
   });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <variant>
 
 #include "custody/inbox/lease_record.h"
@@ -54,14 +55,12 @@ struct LeaseStatus {
 ///
 /// Leases and claims are synced. But a restored disk has lost the later ones, so after a start the holder is presumed
 /// to have claimed every batch that there was then. It may have lost whole leases too, so the sender keeps the last
-/// `CollectorTurn`: see collector_turns.cc.
+/// `CollectorTurn`, and no lease claims or collects until the sender is heard: see collector_turns.cc.
 class CollectorLease {
  public:
   CollectorLease(StoreContext& context, InboxBook& book, Receiver& receiver);
 
   [[nodiscard]] LeaseStatus status() const;
-  /// Whether that is the latest lease, and is not released. Its term may have run out.
-  [[nodiscard]] bool stands(const LeaseId& id) const;
 
   /// Gives the lease that is in the way, or a new one once it is synced. The holder's own name gets one at once.
   void take(const LeaseRequest& request, Reply<std::variant<LeaseGrant, LeaseStatus>> reply);
@@ -71,8 +70,12 @@ class CollectorLease {
   /// stands, or was the last to be released.
   void release(const LeaseId& id, uint64_t through, Reply<bool> reply);
 
-  /// The staff's word that the next change of collector may go on, though the sender cannot be told of it.
-  void waive_sender();
+  /// Comes before a collection under that lease. False unless it stands.
+  void before_collection(const LeaseId& id, Reply<bool> reply);
+
+  /// The staff's word that one collector may go on without the sender. With no name it is the next that asks, which is
+  /// refused if several have lately been waiting.
+  Outcome<void> waive_sender(const std::string& collector = "");
 
   /// Follows every change of the receiver's.
   void follow_receiver();
@@ -80,8 +83,25 @@ class CollectorLease {
  private:
   using Taken = std::variant<LeaseGrant, LeaseStatus>;
 
+  /// What this start has done about the runs that its disk may have lost. It only moves down this list.
+  enum class Start : uint8_t {
+    kUnheard,
+    /// It has gone on without the sender, and presumed that the last collector had all that this disk has.
+    kUnaided,
+    /// The lease's record covers all that any collector may have had.
+    kCaughtUp,
+  };
+  struct Waiver {
+    /// Empty until one has used it, unless the staff named one.
+    std::string collector;
+    /// Unless it is used by then.
+    Instant lapses_at = Instant::min();
+  };
+
+  /// Whether that is the latest lease, and is not released. Its term may have run out.
+  [[nodiscard]] bool stands(const LeaseId& id) const;
   /// Why that request cannot be granted now. Nothing if it can.
-  [[nodiscard]] std::optional<Outcome<Taken>> obstacle_to(const LeaseRequest& request) const;
+  [[nodiscard]] std::optional<Outcome<Taken>> obstacle_to(const LeaseRequest& request);
   [[nodiscard]] bool resumes(const LeaseRequest& request) const;
   void grant(const LeaseRequest& request, Reply<Taken> reply);
   void record_claim(const LeaseId& id, Reach claim, Reply<bool> reply);
@@ -96,25 +116,35 @@ class CollectorLease {
 
   /// Whether that collector may claim nothing until the sender has its turn.
   [[nodiscard]] bool needs_sender(const std::string& collector) const;
-  /// Comes before a claim is recorded. It waits to hear the sender after a start, and before a change of collector.
+  /// Comes before every claim and collection.
+  void await_start(const std::string& collector, Reply<void> go_on);
+  /// Comes before a claim is recorded. It also waits to hear the sender before a change of collector.
   void before_claim(const std::string& collector, Reply<void> go_on);
+  /// Whether the staff have let that collector go on without the sender. No other can then use their word.
+  bool use_waiver(const std::string& collector);
   /// Stores a record that has a claim, in a new turn if need be, and replies once the collector may hand over.
   void store_claim(LeaseRecord lease, Reply<void> reply);
   void await_turn(uint64_t number, Instant deadline, Reply<void> reply);
-  /// A store in another folder than before may be a backup, which lacks leases that the sender never heard of.
-  void follow_folder();
+  void go_on_unaided();
+  void follow_start();
+  /// The collector that was the last at this start may have had the batches through this one, in a run that is lost.
+  void presume_lost_run(uint64_t through);
   void follow_senders_turn();
-  /// This disk has lost that turn, or may have lost its collector's later runs. That collector may have had the
-  /// batches through this one.
+  /// This disk has lost that turn, whose collector may have had the batches through this one.
   void restore_turn(LeaseRecord& lease, const CollectorTurn& turn, uint64_t through) const;
-  [[nodiscard]] tl::unexpected<Refusal> refuse_without_sender() const;
+  [[nodiscard]] tl::unexpected<Refusal> refuse_without_sender(const std::string& collector, Refusal::Code code);
 
   StoreContext& context_;
   InboxBook& book_;
   Receiver& receiver_;
   Waiters awaiting_sender_;
   uint64_t durable_at_start_;
-  bool is_waived_ = false;
+  /// Of the last turn then.
+  std::string alias_at_start_;
+  Start start_ = Start::kUnheard;
+  Waiver waiver_;
+  /// When each of the last few collectors was refused for want of the sender.
+  std::map<std::string, Instant> turned_away_;
   Instant started_at_;
   Instant heard_at_;
   /// The holder may have made claims before this start.

@@ -1,5 +1,12 @@
-// How an inbox's leases outlive its disk. The first claim of each begins a turn, which the sender stores and shows
-// again on every new channel. A disk that does not know that turn has gone back. See journal/collector-lease.md.
+// How an inbox's leases outlive its disk. A start cannot tell a restart from a restore, so three rules hold:
+//
+// 1. The first claim of each lease begins a turn, which the sender stores and shows on every new channel. Unless it is
+//    the last turn's collector, it hands over nothing before that.
+// 2. After a start, no lease claims or collects until the sender is heard, unless the store is a live one.
+// 3. The last turn's collector is then presumed to have had every batch so far, since it can run without the sender.
+//
+// So every other collector is told of all that may have been handed over, and the last has its own position.
+// tests/models/lease.cc has the rules, and journal/start-catches-up.md the reasons.
 
 #include "custody/inbox/collector_lease.h"
 #include "custody/inbox/receiver.h"
@@ -9,6 +16,9 @@ namespace {
 
 /// For the sender to store a turn that may go on without that.
 constexpr Duration kTurnPatience = 2s;
+/// For the staff to start the collector that they mean, or to see its refusal and answer it.
+constexpr Duration kWaiverLife = 10min;
+constexpr size_t kMostTurnedAway = 8;
 
 /// The last batch that a collector can have had before this start.
 uint64_t last_before_start(const Position& position, uint64_t durable_at_start) {
@@ -20,48 +30,80 @@ uint64_t last_before_start(const Position& position, uint64_t durable_at_start) 
 bool CollectorLease::needs_sender(const std::string& collector) const {
   const LeaseRecord& lease = book_.lease();
   const std::optional<Position>& position = receiver_.position();
-  const bool keeps_turns = position ? position->turn.has_value() : lease.kept_turn > 0;
-  const bool is_change = lease.turn.number > 0 && lease.turn.alias != alias_of(collector);
-  const bool lacks_turn = keeps_turns && (is_change || lease.kept_turn < lease.awaited_turn);
-  return (lacks_turn || lease.copy == CopyState::kHeld) && !receiver_.is_stopped();
+  if (receiver_.is_stopped() || (position && !position->turn)) return false;
+  return lease.turn.alias != alias_of(collector) || lease.kept_turn < lease.awaited_turn;
 }
 
-tl::unexpected<Refusal> CollectorLease::refuse_without_sender() const {
-  if (book_.lease().copy == CopyState::kHeld) {
-    return refuse(Refusal::Code::kCatchingUp,
-                  "this store was restored or copied, and {} does not answer to say which collector ran last. Wait for "
-                  "it, or if this is that collector, run `relaymesh files take-over {}`",
-                  book_.label(), book_.key().with.arguments());
+tl::unexpected<Refusal> CollectorLease::refuse_without_sender(const std::string& collector, Refusal::Code code) {
+  turned_away_[collector] = context_.runtime.now();
+  if (turned_away_.size() > kMostTurnedAway)
+    turned_away_.erase(std::ranges::min_element(turned_away_, {}, [](const auto& one) { return one.second; }));
+  const std::string command =
+      fmt::format("`relaymesh files take-over {} --collector {:?}`", book_.key().with.arguments(), collector);
+  if (start_ != Start::kCaughtUp) {
+    return refuse(code,
+                  "this gateway has started, and {} does not answer to say which collector ran last. Wait for it, or "
+                  "if you know that this one did, run {}",
+                  book_.label(), command);
   }
-  return refuse(
-      Refusal::Code::kCatchingUp,
-      "{} does not answer, and it must store a change of collector, in case this gateway loses its disk. Wait "
-      "for it, start the last collector again, or run `relaymesh files take-over {}`",
-      book_.label(), book_.key().with.arguments());
+  return refuse(code,
+                "{} does not answer, and it must store each new collector, in case this gateway loses its disk. Wait "
+                "for it, start the last collector again, or run {}",
+                book_.label(), command);
 }
 
-void CollectorLease::waive_sender() { is_waived_ = true; }
+Outcome<void> CollectorLease::waive_sender(const std::string& collector) {
+  const Instant now = context_.runtime.now();
+  std::erase_if(turned_away_, [now](const auto& one) { return one.second + kWaiverLife < now; });
+  if (collector.empty() && turned_away_.size() > 1) {
+    std::string names;
+    for (const auto& [name, at] : turned_away_) names += fmt::format(" {:?}", name);
+    return refuse(Refusal::Code::kInvalid, "several collectors wait for {}, so name the one that may go on:{}",
+                  book_.label(), names);
+  }
+  waiver_ = {collector, now + kWaiverLife};
+  turned_away_.erase(collector);
+  receiver_.vouch_for_outcomes();
+  return {};
+}
+
+bool CollectorLease::use_waiver(const std::string& collector) {
+  if (context_.runtime.now() > waiver_.lapses_at || (!waiver_.collector.empty() && waiver_.collector != collector))
+    return false;
+  waiver_ = {collector, Instant::max()};
+  turned_away_.erase(collector);
+  return true;
+}
+
+void CollectorLease::await_start(const std::string& collector, Reply<void> go_on) {
+  follow_start();
+  if (start_ == Start::kCaughtUp || receiver_.is_stopped()) return go_on({});
+  const Deadline deadline(started_at_ + kConfirmationPatience);
+  // A batch that has come since the start shows that the sender is there, and its position is on the way.
+  const bool is_coming = receiver_.durable() > durable_at_start_ && receiver_.has_link();
+  const auto conclude = [=, this] {
+    if (start_ == Start::kCaughtUp || receiver_.is_stopped()) return go_on({});
+    if (!use_waiver(collector)) return go_on(refuse_without_sender(collector, Refusal::Code::kCatchingUp));
+    go_on_unaided();
+    go_on({});
+  };
+  const bool is_waived = waiver_.collector == collector && start_ == Start::kUnaided;
+  if (is_waived || !(is_coming || awaiting_sender_.may_wait(deadline))) return conclude();
+  awaiting_sender_.add(0, is_coming ? context_.runtime.now() + kConfirmationPatience : deadline, conclude);
+}
 
 void CollectorLease::before_claim(const std::string& collector, Reply<void> go_on) {
-  if (!receiver_.position() && !receiver_.has_all() && !receiver_.is_stopped()) {
-    const Deadline deadline(started_at_ + kConfirmationPatience);
-    // A batch that has come since the start shows that the sender is there, and its position is on the way.
-    const bool is_coming = receiver_.durable() > durable_at_start_;
-    if (is_coming || awaiting_sender_.may_wait(deadline)) {
-      return awaiting_sender_.add(0, is_coming ? context_.runtime.now() + kConfirmationPatience : deadline, [=, this] {
-        if (is_coming && !receiver_.position()) return go_on(context_.refuse_catching_up(book_.label()));
-        before_claim(collector, go_on);
-      });
-    }
-  }
-  if (is_waived_ || !needs_sender(collector)) return go_on({});
-  // A turn that the sender may or may not have stored holds up the last collector too, so none is begun in vain.
-  receiver_.await_echo(
-      [this, go_on](bool was_echoed) { go_on(was_echoed ? Outcome<void>() : refuse_without_sender()); });
+  await_start(collector, [this, collector, go_on = std::move(go_on)](const Outcome<void>& started) {
+    if (!started || !needs_sender(collector) || use_waiver(collector)) return go_on(started);
+    // A turn that the sender may or may not have stored holds up the last collector too, so none is begun in vain.
+    receiver_.await_echo([this, collector, go_on](bool was_echoed) {
+      go_on(was_echoed ? Outcome<void>() : refuse_without_sender(collector, Refusal::Code::kCatchingUp));
+    });
+  });
 }
 
 void CollectorLease::store_claim(LeaseRecord lease, Reply<void> reply) {
-  const bool is_needed = needs_sender(lease.collector) && !std::exchange(is_waived_, false);
+  const bool is_needed = needs_sender(lease.collector) && !use_waiver(lease.collector);
   const bool begins = !std::exchange(lease.turn_runs, true);
   // A sender that has yet to store the last turn is probably away.
   const bool waits = is_needed || (begins && lease.kept_turn >= lease.turn.number && receiver_.has_link());
@@ -69,7 +111,6 @@ void CollectorLease::store_claim(LeaseRecord lease, Reply<void> reply) {
     lease.turn = {std::min(lease.turn.number + 1, kMaxSeq), alias_of(lease.collector),
                   lease.handed.by_others_than(lease.collector)};
   }
-  if (lease.copy == CopyState::kHeld) lease.copy = CopyState::kWaived;
   lease.awaited_turn = is_needed ? lease.turn.number : 0;
   const Instant deadline = context_.runtime.now() + (is_needed ? kConfirmationPatience : kTurnPatience);
   book_.set_lease(std::move(lease));
@@ -82,43 +123,58 @@ void CollectorLease::store_claim(LeaseRecord lease, Reply<void> reply) {
 void CollectorLease::await_turn(uint64_t number, Instant deadline, Reply<void> reply) {
   const LeaseRecord& lease = book_.lease();
   const std::optional<Position>& position = receiver_.position();
-  if (lease.kept_turn >= number || (position && !position->turn)) return reply({});
+  if (lease.kept_turn >= number || (position && !position->turn)) {
+    // The next owner must not take the turn for one that is still awaited.
+    return lease.awaited_turn >= number ? context_.reply_when_durable(std::move(reply)) : reply({});
+  }
   if (awaiting_sender_.may_wait(deadline))
     return awaiting_sender_.add(number, deadline, [=, this] { await_turn(number, deadline, reply); });
-  reply(lease.awaited_turn >= number ? refuse_without_sender() : Outcome<void>());
+  // The claim is stored, so this can be no plain refusal.
+  reply(lease.awaited_turn >= number ? refuse_without_sender(lease.collector, Refusal::Code::kInDoubt)
+                                     : Outcome<void>());
 }
 
-void CollectorLease::follow_folder() {
-  const std::string& identity = context_.options.folder_identity;
-  const bool is_heard = receiver_.position().has_value();
-  const bool has_moved = !identity.empty() && book_.lease().folder_identity != identity;
-  if (!(has_moved || (is_heard && book_.lease().copy != CopyState::kSettled)) || !check_writable()) return;
-  LeaseRecord lease = book_.lease();
-  if (has_moved && !std::exchange(lease.folder_identity, identity).empty()) {
-    lease.copy = CopyState::kHeld;
-    // The last collector, or an inbox's first, may have run while the sender was away.
-    lease.lost_through = std::max(lease.lost_through, durable_at_start_);
-    if (HandedOver& handed = lease.handed; lease.turn_runs && lease.kept_turn > 0) {
-      // `handed` may still name the collector before the holder, which could not have come back without the sender.
-      handed.add(lease.collector, lease.claimed, durable_at_start_, new_stamp());
-    } else if (!handed.by.empty()) {
-      handed.presumed = std::max(handed.presumed, durable_at_start_);
-      handed.stamp = new_stamp();
-    }
+void CollectorLease::go_on_unaided() {
+  if (start_ != Start::kUnheard) return;
+  start_ = Start::kUnaided;
+  presume_lost_run(durable_at_start_);
+}
+
+void CollectorLease::follow_start() {
+  if (start_ == Start::kCaughtUp) return;
+  const std::optional<Position>& position = receiver_.position();
+  if (!position && !receiver_.has_live_store()) {
+    if (receiver_.is_stopped()) go_on_unaided();
+    return;
   }
-  book_.set_lease(lease);
-  if (!is_heard || std::exchange(lease.copy, CopyState::kSettled) == CopyState::kSettled) return;
-  // That run may also have had batches that the copy lacks, and only the sender knows how many there were.
-  const uint64_t through = last_before_start(*receiver_.position(), durable_at_start_);
-  lease.lost_through = std::max(lease.lost_through, through);
-  if (lease.turn.number > 0) restore_turn(lease, book_.lease().turn, through);
+  start_ = Start::kCaughtUp;
+  turned_away_.clear();
+  if (position && !receiver_.has_live_store()) presume_lost_run(last_before_start(*position, durable_at_start_));
+}
+
+void CollectorLease::presume_lost_run(uint64_t through) {
+  if (alias_at_start_.empty() || through <= book_.collected()) return;
+  LeaseRecord lease = book_.lease();
+  const bool is_open = lease.term > Duration();
+  if (is_open && alias_of(lease.collector) == alias_at_start_) {
+    lease.handed.add(lease.collector, {0, lease.claimed.stamp}, through, new_stamp());
+    return book_.set_lease(std::move(lease));
+  }
+  // Another holder has handed over only in a turn that this disk or the sender has, if the sender keeps any.
+  if (lease.turn_runs || lease.kept_turn == 0) lease.handed = handed_so_far();
+  HandedOver& handed = lease.handed;
+  if (alias_of(handed.by) == alias_at_start_) handed.by = alias_at_start_;
+  handed.add(alias_at_start_, {0, handed.by == alias_at_start_ ? handed.claimed.stamp : 0}, through, new_stamp());
+  // It was granted its lease without this news.
+  lease.term = {};
+  lease.claimed = {};
+  lease.turn_runs = false;
   book_.set_lease(std::move(lease));
 }
 
 void CollectorLease::follow_senders_turn() {
   const std::optional<Position>& position = receiver_.position();
   if (!position) return;
-  follow_folder();
   const CollectorTurn kept = position->turn.value_or(CollectorTurn{});
   if (kept.number > book_.lease().kept_turn) {
     LeaseRecord lease = book_.lease();
@@ -126,15 +182,16 @@ void CollectorLease::follow_senders_turn() {
     if (kept.number > lease.turn.number || kept.alias != lease.turn.alias || kept.others != lease.turn.others) {
       restore_turn(lease, kept, last_before_start(*position, durable_at_start_));
       lease.awaited_turn = 0;
+      start_ = Start::kCaughtUp;
     }
     lease.kept_turn = kept.number;
-    is_waived_ = false;
+    waiver_ = {};
+    turned_away_.clear();
     book_.set_lease(std::move(lease));
     context_.store->when_durable([this, turn = book_.lease().turn] {
       if (!context_.failed()) receiver_.show_turn(turn);
     });
   }
-  awaiting_sender_.wake(0, position->turn ? book_.lease().kept_turn : kMaxSeq);
 }
 
 void CollectorLease::restore_turn(LeaseRecord& lease, const CollectorTurn& turn, uint64_t through) const {

@@ -35,7 +35,7 @@ Inbox::Inbox(StoreContext& context, InboxBook& book, Task on_stored)
       receiver_(context, book, [this] { on_change(); }),
       collected_at_(context.runtime.now()),
       on_stored_(std::move(on_stored)),
-      announced_seq_(receiver_.durable()) {}
+      announced_seq_(receiver_.showable()) {}
 
 void Inbox::on_change() {
   wake();
@@ -49,13 +49,20 @@ void Inbox::tick() {
 
 void Inbox::announce() {
   lease_.follow_receiver();
-  const bool has_batches = std::exchange(announced_seq_, receiver_.durable()) < receiver_.durable();
+  const bool has_batches = std::exchange(announced_seq_, receiver_.showable()) < receiver_.showable();
   const bool knows_collection = receiver_.settled_collection() && !context_.is_isolated();
   if (std::exchange(knew_collection_, knows_collection) != knows_collection || has_batches) on_stored_();
 }
 
 Outcome<void> Inbox::check_current() const {
   if (context_.failed()) return context_.refuse_failed();
+  if (const uint64_t shown = receiver_.showable(); shown < receiver_.durable() && !context_.displaced) {
+    return refuse(Code::kCatchingUp,
+                  "{} has yet to confirm the outcome of batch {}, which may have been another if this disk is an old "
+                  "one. Try again shortly. If that bank stays away and this disk is not old, run `relaymesh files "
+                  "take-over {}`",
+                  book_.label(), shown + 1, book_.key().with.arguments());
+  }
   if (receiver_.forked()) {
     if (const uint64_t awaited = receiver_.stats().awaited_seq; awaited > 0) {
       return refuse(Code::kForked,
@@ -104,7 +111,7 @@ void Inbox::read(uint64_t seq, std::optional<crypto::Digest> previous_chain, con
     reader_forked_at_ = same ? std::nullopt : std::optional(receiver_.stats().collected_seq);
     if (!same) return reply(tl::unexpected(same.error()));
   }
-  if (seq <= receiver_.durable()) {
+  if (seq <= receiver_.showable()) {
     const Read<EntryPtr> read = seq > book_.expired() ? book_.chain().at(seq) : EntryPtr();
     if (!read) return reply(tl::unexpected(read.error()));
     const EntryPtr& entry = *read;
@@ -115,7 +122,7 @@ void Inbox::read(uint64_t seq, std::optional<crypto::Digest> previous_chain, con
                           "end of their retention, to make room, or with a lost or restored disk",
                           seq, book_.label()));
     }
-    return reply(std::make_unique<StoredDownload>(context_, book_, *entry, seq, receiver_.durable()));
+    return reply(std::make_unique<StoredDownload>(context_, book_, *entry, seq, receiver_.showable()));
   }
   const Outcome<void> current = check_current();
   if ((current || current.error().code == Code::kCatchingUp) && readers_.may_wait(deadline)) {
@@ -134,7 +141,7 @@ InboxStats Inbox::stats() const {
 
 Outcome<std::vector<BatchInfo>> Inbox::list(uint64_t after) const {
   std::vector<BatchInfo> page;
-  RM_TRY(fill_page(book_, after, receiver_.durable(), page));
+  RM_TRY(fill_page(book_, after, receiver_.showable(), page));
   if (page.empty()) RM_TRY(check_current());
   return page;
 }
@@ -143,14 +150,14 @@ Outcome<BatchInfo> Inbox::find(std::string_view id) const {
   RM_ASSIGN(const std::optional<uint64_t> seq, book_.find(id));
   // The name may have been used again since an old disk was written.
   const bool is_newest = receiver_.caught_up() || (receiver_.is_stopped() && !receiver_.lacks_receipted());
-  if (seq && *seq <= receiver_.durable() && is_newest) return book_.chain().info(*seq);
+  if (seq && *seq <= receiver_.showable() && is_newest) return book_.chain().info(*seq);
   RM_TRY(check_current());
   return deny(Code::kUnknownBatch, "no batch from {} that is still remembered has this name", book_.label());
 }
 
 Outcome<Receipt> Inbox::proof(uint64_t seq) const {
   if (seq == 0) return refuse(Code::kInvalid, "sequence numbers start at 1");
-  if (seq > receiver_.durable()) {
+  if (seq > receiver_.showable()) {
     RM_TRY(check_current());
     return deny(Code::kUnknownBatch, "the last batch from {} is {}", book_.label(), receiver_.durable());
   }
@@ -191,6 +198,8 @@ Outcome<void> Inbox::check_read(const Cursor& read) {
 void Inbox::collect(uint64_t through, Reply<void> reply) {
   if (context_.displaced) return reply(context_.refuse_catching_up(book_.label()));
   if (const Outcome<void> writable = context_.check_disk(); !writable) return reply(writable);
+  // An outcome that is collected can no longer be corrected.
+  if (receiver_.showable() < std::min(through, receiver_.durable())) return reply(check_current());
   if (through > std::max(receiver_.durable(), receiver_.once_released().seq)) {
     if (const Outcome<void> current = check_current(); !current) return reply(current);
     return reply(refuse(Code::kInvalid, "the last batch from {} is {}, so {} cannot have been collected", book_.label(),

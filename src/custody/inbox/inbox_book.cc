@@ -10,6 +10,7 @@ constexpr uint64_t kOpenTag = 1;
 constexpr uint64_t kLeaseTag = 2;
 constexpr uint64_t kCertaintyTag = 3;
 constexpr uint64_t kSettledAfterEndTag = 4;
+constexpr uint64_t kAgreedTag = 5;
 
 }  // namespace
 
@@ -18,10 +19,20 @@ void InboxBook::restore_head(const SignedHead& head) {
   add_head(head);
 }
 
-Read<void> InboxBook::put_in_doubt(uint64_t seq) {
-  RM_TRY(set_fate(seq, Fate::kInDoubt));
+Read<void> InboxBook::correct_fate(uint64_t seq, Fate fate) {
+  RM_ASSIGN(const Checkpoint before, chain().checkpoint(seq - 1));
+  RM_TRY(set_fate(seq, fate));
   drop_heads(std::ranges::count_if(chain().recent_heads(), [seq](const SignedHead& head) { return head.seq >= seq; }));
+  if (fate != Fate::kStored) return {};
+  drop_part();
+  truncate(before);
   return {};
+}
+
+void InboxBook::set_agreed(uint64_t seq) {
+  if (seq <= agreed_) return;
+  agreed_ = seq;
+  write_terms(changes());
 }
 
 void InboxBook::keep_names_longer(Duration by) {
@@ -79,6 +90,7 @@ void InboxBook::copy_marks(const Book& from) {
   set_settled_after_end(other.settled_after_end_);
   set_senders_dates(other.senders_dates_);
   set_lease(other.lease_);
+  set_agreed(other.agreed_);
   set_collected_ahead(other.collected_ahead_, other.ahead_chain_);
 }
 
@@ -99,7 +111,7 @@ bool InboxBook::note_losses(const store::Segments& segments) {
 }
 
 void InboxBook::write_side(Writer& writer) const {
-  if (names_longer_ > Duration() || certainty_ || lease_ != LeaseRecord{}) write_terms(writer);
+  if (names_longer_ > Duration() || certainty_ || lease_ != LeaseRecord{} || agreed_ > 0) write_terms(writer);
   if (!senders_dates_.empty()) write_senders_dates(writer);
   if (collected_ahead_ > 0) write_ahead(writer);
   if (part_) write_part(writer, 0);
@@ -114,6 +126,7 @@ void InboxBook::write_terms(Writer& writer) const {
       write_extension(fields, kCertaintyTag, [&](Writer& value) { value.varint(known.ended_by).varint(known.era); });
     if (settled_after_end_ > 0)
       write_extension(fields, kSettledAfterEndTag, [&](Writer& value) { value.varint(settled_after_end_); });
+    if (agreed_ > 0) write_extension(fields, kAgreedTag, [&](Writer& value) { value.varint(agreed_); });
   });
 }
 
@@ -178,6 +191,7 @@ void InboxBook::replay(RecordKind kind, RecordReader& record) {
         if (tag == kLeaseTag) set_lease(LeaseRecord::read(value));
         if (tag == kCertaintyTag) set_certainty(Certainty{value.varint(), value.varint()});
         if (tag == kSettledAfterEndTag) set_settled_after_end(value.varint());
+        if (tag == kAgreedTag) set_agreed(value.varint(kMaxSeq));
       });
     case RecordKind::kSendersDates:
       return set_senders_dates(read_list(reader, reader.remaining(), [](Reader& in) {

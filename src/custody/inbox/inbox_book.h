@@ -46,11 +46,15 @@ class InboxBook final : public Book {
   /// When the sender says that it heard of collections. They are only told back to it, and age nothing here.
   [[nodiscard]] const std::vector<Collection>& senders_dates() const { return senders_dates_; }
   [[nodiscard]] const LeaseRecord& lease() const { return lease_; }
+  /// The sender has synced the same outcomes through this batch.
+  [[nodiscard]] uint64_t agreed() const { return agreed_; }
 
   /// It takes the place of those that a refill had to sign before it came.
   void restore_head(const SignedHead& head);
-  /// Drops the heads over that batch too, since they were signed for its old fate.
-  Read<void> put_in_doubt(uint64_t seq);
+  /// Drops the heads over that batch too, since they were signed for its old fate. A stopped batch has no bytes, so
+  /// one that is to be stored is dropped with all that follow it, and must come again.
+  Read<void> correct_fate(uint64_t seq, Fate fate);
+  void set_agreed(uint64_t seq);
   void keep_names_longer(Duration by);
   void set_certainty(const std::optional<Certainty>& certainty);
   void set_settled_after_end(uint64_t version);
@@ -84,6 +88,7 @@ class InboxBook final : public Book {
   uint64_t settled_after_end_ = 0;
   std::vector<Collection> senders_dates_;
   LeaseRecord lease_;
+  uint64_t agreed_ = 0;
 };
 
 }  // namespace relaymesh::custody

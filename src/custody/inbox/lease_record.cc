@@ -40,10 +40,9 @@ void LeaseRecord::write(Writer& out) const {
   out.text(handed.by).varint(handed.claimed.through).varint(handed.presumed).varint(handed.by_earlier.through);
   out.varint(handed.claimed.stamp).varint(handed.stamp).varint(handed.by_earlier.stamp);
   out.varint(claimed.through).varint(claimed.stamp).varint(lost_through);
-  if (turn.number == 0 && folder_identity.empty()) return;
+  if (turn.number == 0) return;
   turn.write(out);
   out.varint(turn_runs ? 1 : 0).varint(kept_turn).varint(awaited_turn);
-  if (!folder_identity.empty()) out.text(folder_identity).varint(static_cast<uint64_t>(copy));
 }
 
 LeaseRecord LeaseRecord::read(Reader& in) {
@@ -65,9 +64,6 @@ LeaseRecord LeaseRecord::read(Reader& in) {
   lease.turn_runs = in.varint(1) == 1;
   lease.kept_turn = in.varint();
   lease.awaited_turn = in.varint();
-  if (in.remaining() == 0) return lease;
-  lease.folder_identity = in.text(in.remaining());
-  lease.copy = static_cast<CopyState>(in.varint(static_cast<uint64_t>(CopyState::kWaived)));
   return lease;
 }
 

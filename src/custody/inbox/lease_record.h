@@ -58,16 +58,6 @@ struct HandedOver {
   void add(const std::string& collector, Reach claim, uint64_t presumed_through, uint64_t new_stamp);
 };
 
-/// Whether a store that was copied has yet to hear the sender.
-enum class CopyState {
-  /// It has heard the sender, or is no copy.
-  kSettled,
-  /// No collector may claim.
-  kHeld,
-  /// The staff have let a collector go on.
-  kWaived,
-};
-
 /// What an inbox stores of its collectors.
 struct LeaseRecord {
   /// Of the latest lease. Zero if there has been none.
@@ -89,10 +79,6 @@ struct LeaseRecord {
   /// The last turn that the sender is known to have stored, and the one that it must have before any claim.
   uint64_t kept_turn = 0;
   uint64_t awaited_turn = 0;
-
-  /// As in `Options`, when the sender was last heard or a lease asked for.
-  std::string folder_identity;
-  CopyState copy = CopyState::kSettled;
 
   bool operator==(const LeaseRecord&) const = default;
 

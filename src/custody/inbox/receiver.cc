@@ -50,6 +50,8 @@ Receiver::Receiver(StoreContext& context, InboxBook& book, Task on_change)
   if (const std::optional<InboxBook::Certainty> stored = book.certainty();
       stored && !context.options.takes_over_live_store)
     book.set_certainty(InboxBook::Certainty{.ended_by = stored->ended_by});
+  has_live_store_ = is_current_in_its_era();
+  if (has_live_store_) vouched_through_ = durable_;
 }
 
 void Receiver::on_open(protocol::ReceiveChannel& channel) {
@@ -92,6 +94,8 @@ void Receiver::set_map_status(MapStatus map_status) {
 
 void Receiver::take_as_settled() {
   has_all_ = !book_.forked();
+  has_live_store_ = true;
+  vouched_through_ = durable_;
   note_certainty();
 }
 
@@ -138,6 +142,11 @@ void Receiver::challenge() {
 }
 
 void Receiver::take_echo(const Echo& echo) {
+  if (echo.agreement) {
+    const uint64_t before = showable();
+    take_agreement(*echo.agreement);
+    if (showable() != before) notice_change();
+  }
   if (position_ && sender_lacks_turn() && echo.kept_turn == turn_.number) {
     position_->turn = turn_;
     owe_status(Urgency::kRoutine);
@@ -243,11 +252,11 @@ void Receiver::sync(Duration patience) {
   apply_collected_ahead();
   commit_timer_.cancel();
   context_.store->when_durable(
-      [this, seq = book_.last(), collected = book_.collected(), ahead = book_.collected_ahead()] {
+      numbering_.guard([this, seq = book_.last(), collected = book_.collected(), ahead = book_.collected_ahead()] {
         if (context_.failed()) return;
         durable_collected_ahead_ = ahead;
         publish(seq, collected);
-      },
+      }),
       patience);
   if (hurries_through(book_.last())) context_.store->hurry();
 }
@@ -306,7 +315,7 @@ void Receiver::send_status() {
 }
 
 bool Receiver::caught_up() const {
-  if (context_.displaced) return false;
+  if (context_.displaced || showable() < durable_) return false;
   // A full inbox cannot catch up until its bank collects, and a bank may collect only once it has read to the end.
   const bool has_all_it_can = full() && position_ && !forked() && durable_ >= position_->receipted;
   return has_all_ || has_all_it_can;
@@ -411,27 +420,6 @@ void Receiver::keep_names_for_sender(Duration wanted) {
   book_.keep_names_longer(std::max(std::min(wanted, kLongestKeptForSender) - covered, Duration()));
 }
 
-Status Receiver::take_correction(const Correction& correction) {
-  RM_ASSIGN(const Receipt proof, parse_receipt(correction.proof));
-  // The first link of a chain names both banks and the channel.
-  if (!book_.chain().has(proof.seq) || book_.chain().link(proof.seq) != proof.chain ||
-      proof.to != context_.books->owner() || proof.fate() != Fate::kInDoubt ||
-      proof.head_seq - proof.seq > kMaxPendingStoppable)
-    return fail("a proof came that puts none of these batches in doubt");
-  RM_ASSIGN(const BatchInfo own, book_.chain().info(proof.seq));
-  if (own.fate == Fate::kInDoubt) return {};
-  RM_TRY(verify_fate(proof, *context_.map));
-  const std::optional<Signed> sent = book_.receipted() == book_.last() ? book_.newest_head()->sent : std::nullopt;
-  RM_TRY(book_.put_in_doubt(proof.seq));
-  notary_.renew_epoch();
-  if (sent) book_.add_head({book_.last(), notary_.sign(StatementKind::kStored, book_.chain().end().head()), sent});
-  progress_.reset();
-  context_.on_event({Event::Level::kWarning, "batch_put_in_doubt", book_.label(),
-                     fmt::format("this disk had batch {} as {}, but this bank has signed that it is in doubt",
-                                 proof.seq, name_of(own.fate))});
-  return {};
-}
-
 void Receiver::take_dates(Dates dates) {
   // Once is all that a sender needs, and bounds what it can have written here.
   if (std::exchange(link_->has_dates, true)) return;
@@ -487,6 +475,7 @@ void Receiver::take_position(const Position& position) {
   // A sender that knows of no end sets no bound on what was collected after it. Later batches do not raise this one.
   const uint64_t bound = position_.value_or(Position{}).perhaps_collected.value_or(position.furthest().seq);
   position_ = position;
+  bound_disputes(position);
   if (!position.perhaps_collected && ending_.version > 0) position_->perhaps_collected = bound;
   const bool is_behind = position.receipted > link_->last_at_open;
   went_back_ |= is_behind;

@@ -9,7 +9,8 @@
 namespace relaymesh::custody {
 
 /// The receiving side of one session, towards its sender: adds what arrives signed to the book, signs for what is
-/// synced, and answers questions. receiver_ending.cc has what it knows once its channel has left the map.
+/// synced, and answers questions. receiver_ending.cc has what it knows once its channel has left the map, and
+/// receiver_outcomes.cc which outcomes it may show.
 class Receiver : public protocol::StreamSink {
  public:
   /// `on_change` follows every change that a reader may be waiting for.
@@ -23,8 +24,14 @@ class Receiver : public protocol::StreamSink {
   /// Follows every new map or key.
   void set_map_status(MapStatus map_status);
 
-  /// Batches through this one are synced, and may be released.
+  /// Batches through this one are synced.
   [[nodiscard]] uint64_t durable() const { return durable_; }
+  /// Those that the bank may be shown. Another disk may have given the rest other outcomes.
+  [[nodiscard]] uint64_t showable() const;
+  /// The staff's word that this disk is no old one.
+  void vouch_for_outcomes();
+  /// Whether the store comes from an owner that had caught up and served until now, so that it cannot be an old one.
+  [[nodiscard]] bool has_live_store() const { return has_live_store_; }
   [[nodiscard]] uint64_t synced_collection() const { return std::max(durable_collected_, durable_collected_ahead_); }
   /// Of that.
   Tide& tide() { return tide_; }
@@ -32,9 +39,9 @@ class Receiver : public protocol::StreamSink {
   [[nodiscard]] bool has_all() const { return has_all_ && !context_.displaced; }
   /// Whether it may say that there is nothing newer: it has all, or all with a receipt and can take no more.
   [[nodiscard]] bool caught_up() const;
-  /// It has all, and knows how far its bank has collected.
+  /// It has all, may show all, and knows how far its bank has collected.
   [[nodiscard]] bool is_settled() const {
-    return has_all() && !forked() && knows_collection() && missed_collection() == 0;
+    return has_all() && showable() == durable_ && !forked() && knows_collection() && missed_collection() == 0;
   }
   void take_as_settled();
   [[nodiscard]] bool forked() const { return position_ && position_->forked; }
@@ -114,6 +121,9 @@ class Receiver : public protocol::StreamSink {
   void keep_names_for_sender(Duration wanted);
   /// A backup may hold a decision that the sender never heard, and that a later disk of this bank's made otherwise.
   Status take_correction(const Correction& correction);
+  void take_agreement(const Agreement& agreement);
+  /// Learns from a position which outcomes must wait for the sender.
+  void bound_disputes(const Position& position);
   void take_dates(Dates dates);
   /// The sender may drop batches on that answer, so no crash here may take the count of forks back.
   void answer_once_synced(std::function<void(Bytes)> answer);
@@ -136,6 +146,14 @@ class Receiver : public protocol::StreamSink {
   uint64_t proved_collected_ = 0;
 
   uint64_t durable_;
+  /// Renewed when the book is cut back, since a sync that began before that says nothing of the batches to come.
+  Lifetime numbering_;
+  bool has_live_store_ = false;
+  /// By the last owner or the staff.
+  uint64_t vouched_through_ = 0;
+  /// No other disk can have had a later batch. Nothing until the sender is heard.
+  std::optional<uint64_t> disputable_through_;
+  uint64_t durable_at_start_ = durable_;
   Tide tide_;
   /// That of the last run that skips the batching delay. Only one at a time does, whatever the sender says.
   uint64_t hurried_seq_ = 0;

@@ -246,6 +246,7 @@ void Sender::take_progress() {
   take_cursor(progress.cursor);
   take_challenge(progress.challenge);
   if (std::exchange(link_->checked.turn, progress.turn) != progress.turn) take_turn(progress.turn);
+  tell_agreement();
   await_status();
 }
 
@@ -392,7 +393,8 @@ void Sender::tell_position() {
                     .awaited = fork_ && awaits_old_batches() ? link_->head.head.seq : 0,
                     .read = link_->read,
                     .forks = synced_forks_,
-                    .turn = synced_turn_};
+                    .turn = synced_turn_,
+                    .agreement = agreement()};
   // Under any other fork, the receiver's batches may be others than those that were collected.
   const bool is_of_this_chain = !fork_ || refill_obstacle(comparison()) == RefillObstacle::kNoMark;
   if (is_of_this_chain && position.collected < book_.collected())
@@ -528,6 +530,7 @@ void Sender::commit(Duration patience) {
     if (std::exchange(durable_, seq) != seq) send_timer_.set_within(0us);
     const bool has_receipts = std::exchange(receipted_, receipted) < receipted;
     waits_.on_receipts(receipted, context_.runtime.now());
+    tell_agreement();
     // An old disk has as pending what may have had its receipt since, until it holds the receiver's head.
     if (!caught_up_ && is_streaming() &&
         (receipted >= link_->head.head.seq ||

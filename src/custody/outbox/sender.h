@@ -150,6 +150,10 @@ class Sender : public protocol::StreamSource {
   /// the proofs, and then the channel starts again.
   void correct_receiver(uint64_t through);
   void send_corrections(std::vector<uint64_t> batches);
+  /// Of what is synced here and at the receiver. Nothing unless some batch could be stopped.
+  [[nodiscard]] std::optional<Agreement> agreement() const;
+  /// The receiver needs it to show those outcomes after a start.
+  void tell_agreement();
   /// With no error.
   void reopen(const std::string& cause);
   [[nodiscard]] Passage passage_of(uint64_t seq, const Label& label) const;
@@ -310,6 +314,9 @@ class Sender : public protocol::StreamSource {
     size_t open_positions = 0;
     uint64_t echoed = 0;
     bool echoing = false;
+    /// The last agreement that was told, and whether it has yet to be answered.
+    uint64_t agreed = 0;
+    bool agreeing = false;
     std::vector<EntryPtr> landmarks;
     /// Nothing while it is being learned.
     std::optional<Kinship> kinship;

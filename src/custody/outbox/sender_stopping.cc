@@ -108,6 +108,31 @@ void Sender::note_fates(const History& theirs) {
   }
 }
 
+std::optional<Agreement> Sender::agreement() const {
+  if (book_.label_format() < kStoppableLabels) return std::nullopt;
+  const uint64_t seq = std::min(receipted_, link_->progress.seq);
+  // In a fork the receiver's batches may be others.
+  if (!is_streaming() || !book_.chain().has(seq)) return Agreement{};
+  return book_.chain()
+      .stops(seq)
+      .map([seq](const Stops& stops) {
+        return Agreement{seq, stops};
+      })
+      .value_or(Agreement{});
+}
+
+void Sender::tell_agreement() {
+  if (!is_streaming() || link_->agreeing || link_->agreed >= std::min(receipted_, link_->progress.seq)) return;
+  const std::optional<Agreement> agreed = agreement();
+  if (!agreed || agreed->seq == 0) return;
+  link_->agreed = agreed->seq;
+  link_->agreeing = true;
+  link_->channel.ask(encode(Echo{.agreement = agreed}), 0, [this](ByteView) {
+    link_->agreeing = false;
+    tell_agreement();
+  });
+}
+
 void Sender::correct_receiver(uint64_t through) {
   link_->is_asking_for_stops = true;
   // It can differ only in the last batches that it took, whose heads the sender never heard.
@@ -121,7 +146,11 @@ void Sender::correct_receiver(uint64_t through) {
         book_.chain().stopped(std::max(after, book_.chain().base().seq), last).value_or(StoppedRanges());
     std::vector<uint64_t> batches;
     for (uint64_t seq = after + 1; seq <= last; ++seq) {
-      if (fate_in(ours, seq) == Fate::kInDoubt && fate_in(theirs, seq) != Fate::kInDoubt) batches.push_back(seq);
+      if (fate_in(ours, seq) == fate_in(theirs, seq)) continue;
+      // The receiver drops a batch that it should have stored and all that follow, so they must be here to send again.
+      const bool cuts = fate_in(ours, seq) == Fate::kStored;
+      if (!cuts || (link_->progress.seq <= book_.last() && !book_.next_without_bytes(seq - 1))) batches.push_back(seq);
+      if (cuts) break;
     }
     if (!batches.empty()) return send_corrections(std::move(batches));
     abort(fmt::format(
@@ -133,7 +162,7 @@ void Sender::correct_receiver(uint64_t through) {
 
 void Sender::send_corrections(std::vector<uint64_t> batches) {
   if (is_in(Phase::kAborted)) return;
-  if (batches.empty()) return reopen("the receiver's disk was from before some batches were put in doubt");
+  if (batches.empty()) return reopen("the receiver's disk had outcomes that its bank has since signed otherwise");
   const uint64_t seq = batches.back();
   batches.pop_back();
   const std::optional<Receipt> proof =
@@ -141,7 +170,7 @@ void Sender::send_corrections(std::vector<uint64_t> batches) {
   const Bytes question = proof ? encode(Correction{to_json(*proof)}) : Bytes();
   if (!proof || question.size() > protocol::kMaxQuestionBytes - protocol::kMaxLaneOverheadBytes)
     return abort(
-        fmt::format("{} cannot be shown that batch {} is in doubt, and must move its store aside", book_.peer(), seq));
+        fmt::format("{} cannot be shown the outcome of batch {}, and must move its store aside", book_.peer(), seq));
   link_->channel.ask(question, 0, [this, batches = std::move(batches)](ByteView) { send_corrections(batches); });
 }
 

@@ -56,6 +56,8 @@ std::pair<int, std::string_view> status_and_name(Code code) {
       return {429, "spool_full"};
     case Code::kCatchingUp:
       return {503, "catching_up"};
+    case Code::kInDoubt:
+      return {504, "in_doubt"};
     case Code::kDiskFailed:
       break;
   }

@@ -69,6 +69,13 @@ custody::Outcome<LeaseRenewal> parse_lease_renewal(json::object body) {
                          R"(batches, and "release": true beside that to end the lease)");
 }
 
+/// The collector's name, if it has one.
+custody::Outcome<std::string> parse_waiver(json::object body) {
+  if (body.empty()) return "";
+  if (body.size() == 1 && body.contains("collector")) return extract_collector(body);
+  return custody::refuse(custody::Refusal::Code::kInvalid, "{}", R"(the body must be {} or {"collector": NAME})");
+}
+
 json::object lease_view(const custody::LeaseStatus& lease) {
   json::object view{{"lease", lease.id.number}, {"held_for_ms", (lease.held_for + 999us) / 1ms}};
   if (lease.id.number > 0) view["collector"] = lease.id.collector;
@@ -135,9 +142,9 @@ void renew_lease(const Call& request, const ChannelId& from) {
 
 void waive_sender(const Call& request, const ChannelId& from) {
   request.read_object([from](const Call& call, const json::object& body) {
-    if (!body.empty()) return call.refuse(400, "bad_request", "the body must be {}");
-    lease_of(call, from).waive_sender();
-    call.answer_no_content();
+    const custody::Outcome<void> waived =
+        parse_waiver(body).and_then([&](const std::string& name) { return lease_of(call, from).waive_sender(name); });
+    waived ? call.answer_no_content() : call.refuse(waived.error());
   });
 }
 

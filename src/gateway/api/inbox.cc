@@ -33,6 +33,15 @@ custody::Outcome<Collection> parse_collection(json::object body) {
   return Collection{*through, custody::Cursor{*read, link}, std::move(lease)};
 }
 
+void collect_as_asked(const Call& call, const ChannelId& from, const Collection& asked) {
+  const custody::Outcome<void> same = call.gateway().custody(from).check_read(from, asked.read);
+  if (!same) return call.refuse(session_from(from), same.error());
+  call.note(fmt::format("through {}", asked.through));
+  call.gateway().custody(from).collect(from, asked.through, [call](const custody::Outcome<void>& done) {
+    done ? call.answer_no_content() : call.refuse(done.error());
+  });
+}
+
 }  // namespace
 
 void list_batches(const Call& call, const ChannelId& from) {
@@ -73,15 +82,12 @@ void mark_collected(const Call& request, const ChannelId& from) {
   request.read_object([from](const Call& call, const json::object& body) {
     const custody::Outcome<Collection> asked = parse_collection(body);
     if (!asked) return call.refuse(asked.error());
-    const auto& [through, read, lease] = *asked;
-    if (lease && !call.gateway().custody(from).collector_lease(from).stands(*lease))
-      return refuse_lost_lease(call, from);
-    const custody::Outcome<void> same = call.gateway().custody(from).check_read(from, read);
-    if (!same) return call.refuse(session_from(from), same.error());
-    call.note(fmt::format("through {}", through));
-    call.gateway().custody(from).collect(from, through, [call](const custody::Outcome<void>& done) {
-      done ? call.answer_no_content() : call.refuse(done.error());
-    });
+    if (!asked->lease) return collect_as_asked(call, from, *asked);
+    const auto go_on = [call, from, asked = *asked](const custody::Outcome<bool>& stands) {
+      if (!stands) return call.refuse(stands.error());
+      *stands ? collect_as_asked(call, from, asked) : refuse_lost_lease(call, from);
+    };
+    call.gateway().custody(from).collector_lease(from).before_collection(*asked->lease, go_on);
   });
 }
 

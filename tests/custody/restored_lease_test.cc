@@ -1,0 +1,202 @@
+#include "custody/collector_leases.h"
+
+namespace relaymesh::testing {
+namespace {
+
+/// Nothing tells these disks from one that was only restarted.
+class RestoredStore : public CollectorLeases {
+ protected:
+  void restore_while_the_sender_is_away(const SimulatedDisk::Image& image) {
+    kill(alpha);
+    restart(beta, image);
+  }
+  /// The backup lacks batch 5, and the sender misses that run.
+  void restore_after_a_later_batch_is_handed_over_by(const std::string& collector) {
+    const auto backup = back_up();
+    put_all({"e"});
+    kill(alpha);
+    hand_over(collector, 5);
+    restore_while_the_sender_is_away(backup);
+  }
+  void let_the_sender_return() {
+    ASSERT_TRUE(start(alpha));
+    connect();
+  }
+  bool is_held(const std::string& collector) {
+    const auto claimed = renew({take(collector).number, collector}, {4});
+    return !claimed && claimed.error().code == custody::Refusal::Code::kCatchingUp;
+  }
+};
+
+TEST_F(RestoredStore, HoldsItsLastCollectorThroughARestartUntilTheSenderNamesALaterOne) {
+  hand_over("former", 1);
+  const auto backup = back_up();
+  hand_over("holder", 3);
+  restore_while_the_sender_is_away(backup);
+  EXPECT_TRUE(is_held("former"));
+  restart(beta);
+  EXPECT_TRUE(is_held("former"));
+  let_the_sender_return();
+  EXPECT_EQ(hand_over("former", 4).through, 4);
+}
+
+TEST_F(RestoredStore, GivesItsLastCollectorNoDoubtAndHoldsItOnlyUntilTheSenderIsHeard) {
+  hand_over("only", 1);
+  restore_while_the_sender_is_away(back_up());
+  let_the_sender_return();
+  EXPECT_EQ(hand_over("only", 2).through, 0);
+  kill(alpha);
+  EXPECT_FALSE(is_held("only"));
+}
+
+TEST_F(RestoredStore, LetsTheStaffGoOnWithoutTheSenderUntilTheNextStart) {
+  hand_over("only", 1);
+  restore_while_the_sender_is_away(back_up());
+  ASSERT_TRUE(lease().waive_sender());
+  hand_over("only", 2);
+  time.run_for(1h);
+  EXPECT_FALSE(is_held("only"));
+  restart(beta);
+  EXPECT_TRUE(is_held("only"));
+}
+
+TEST_F(RestoredStore, TellsAFormerCollectorThatTheStaffLetGoOnOfAllThatTheLastMayHaveHad) {
+  hand_over("former", 1);
+  hand_over("last", 2);
+  const auto backup = back_up();
+  hand_over("last", 4);
+  restore_while_the_sender_is_away(backup);
+  EXPECT_TRUE(is_held("last"));
+  ASSERT_TRUE(release({3, "last"}, 0));
+  ASSERT_TRUE(lease().waive_sender("former"));
+  EXPECT_EQ(hand_over("former", 0).through, 4);
+  EXPECT_THAT(ask("last", 0, 4), IsRefused(custody::Refusal::Code::kCatchingUp));
+}
+
+TEST_F(RestoredStore, StopsAWrongCollectorThatTheStaffLetGoOnOnceTheSenderIsBackAndTellsBoth) {
+  hand_over("former", 1);
+  const auto backup = back_up();
+  const custody::Reach told = hand_over("holder", 3);
+  restore_while_the_sender_is_away(backup);
+  ASSERT_TRUE(lease().waive_sender());
+  const LeaseId former{take("former").number, "former"};
+  ASSERT_TRUE(claim(former, 2));
+  let_the_sender_return();
+  EXPECT_FALSE(claim(former, 3));
+  fail_over();
+  EXPECT_EQ(hand_over("former", 0).through, 4);
+  EXPECT_NE(take("holder").others.stamp, told.stamp);
+}
+
+TEST_F(RestoredStore, HasNoFirstCollectorThatNeitherItNorTheSenderKnows) {
+  hand_over("former", 0);
+  const auto backup = back_up();
+  kill(alpha);
+  EXPECT_TRUE(is_held("rival"));
+  restore_while_the_sender_is_away(backup);
+  let_the_sender_return();
+  EXPECT_EQ(hand_over("former", 4).through, 0);
+}
+
+TEST_F(RestoredStore, TellsAnotherCollectorOfARunThatTheSenderMissed) {
+  hand_over("first", 1);
+  const auto backup = back_up();
+  kill(alpha);
+  hand_over("first", 3);
+  restore_while_the_sender_is_away(backup);
+  let_the_sender_return();
+  EXPECT_EQ(take("second").others.through, 4);
+}
+
+TEST_F(RestoredStore, GivesTheHolderOfAnOpenLeaseNoDoubtForTheCollectorBeforeIt) {
+  hand_over("former", 1);
+  const LeaseGrant first = take("holder");
+  ASSERT_TRUE(claim({first.number, "holder"}, 2));
+  restore_while_the_sender_is_away(back_up());
+  let_the_sender_return();
+  const LeaseGrant second = take("holder");
+  EXPECT_EQ(second.others.through, 1);
+  EXPECT_EQ(second.others.stamp, first.others.stamp);
+}
+
+TEST_F(RestoredStore, TellsAFormerCollectorOfWhatTheHolderOfAnOpenLeaseDidWhileTheSenderWasAway) {
+  hand_over("former", 1);
+  ASSERT_TRUE(claim({take("holder").number, "holder"}, 2));
+  const auto backup = back_up();
+  kill(alpha);
+  hand_over("holder", 4);
+  restore_while_the_sender_is_away(backup);
+  let_the_sender_return();
+  time.run_for(kTerm);
+  EXPECT_EQ(take("former").others.through, 4);
+}
+
+TEST_F(RestoredStore, TellsTheHolderOfAnOpenLeaseThatTheFormerCollectorCameBack) {
+  hand_over("former", 1);
+  ASSERT_TRUE(claim({take("holder").number, "holder"}, 2));
+  const auto backup = back_up();
+  time.run_for(kTerm);
+  hand_over("former", 4);
+  restore_while_the_sender_is_away(backup);
+  EXPECT_TRUE(is_held("holder"));
+  let_the_sender_return();
+  EXPECT_EQ(take("holder").others.through, 4);
+}
+
+TEST_F(RestoredStore, TellsAHolderThatHadClaimedNothingOfARunThatTheSenderMissed) {
+  hand_over("last", 1);
+  take("standby");
+  const auto backup = back_up();
+  kill(alpha);
+  time.run_for(kTerm);
+  hand_over("last", 4);
+  restore_while_the_sender_is_away(backup);
+  let_the_sender_return();
+  EXPECT_EQ(take("standby").others.through, 4);
+}
+
+TEST_F(RestoredStore, TellsAFormerCollectorOfBatchesThatTheSenderGivesBack) {
+  hand_over("former", 1);
+  const custody::Reach told = hand_over("last", 4);
+  restore_after_a_later_batch_is_handed_over_by("last");
+  let_the_sender_return();
+  restart(beta);
+  connect();
+  EXPECT_EQ(hand_over("former", 0).through, 5);
+  EXPECT_EQ(hand_over("last", 5), told);
+}
+
+TEST_F(RestoredStore, EndsALeaseThatWasGrantedBeforeTheSenderGaveBatchesBack) {
+  hand_over("former", 1);
+  hand_over("last", 4);
+  hand_over("former", 0);
+  restore_after_a_later_batch_is_handed_over_by("last");
+  const LeaseId early{take("former").number, "former"};
+  let_the_sender_return();
+  EXPECT_FALSE(claim(early, 5));
+  EXPECT_EQ(take("former").others.through, 5);
+}
+
+TEST_F(RestoredStore, TellsAFormerCollectorOfALastOneThatHadTakenBackItsClaim) {
+  hand_over("former", 4);
+  const LeaseId last{take("last").number, "last"};
+  ASSERT_TRUE(claim(last, 4));
+  ASSERT_TRUE(release(last, 0));
+  restore_after_a_later_batch_is_handed_over_by("last");
+  let_the_sender_return();
+  EXPECT_EQ(take("former").others.through, 5);
+}
+
+TEST_F(RestoredStore, TellsAFormerCollectorOfBatchesThatComeBackAfterTheStaffLetTheLastGoOn) {
+  hand_over("former", 1);
+  hand_over("last", 3);
+  restore_after_a_later_batch_is_handed_over_by("last");
+  ASSERT_TRUE(lease().waive_sender());
+  hand_over("last", 4);
+  restart(beta);
+  let_the_sender_return();
+  EXPECT_EQ(take("former").others.through, 5);
+}
+
+}  // namespace
+}  // namespace relaymesh::testing
