@@ -3,6 +3,8 @@
 import fcntl
 import json
 import os
+import re
+import shlex
 import shutil
 import signal
 import subprocess
@@ -395,21 +397,19 @@ class LoneGatewayTest(Collectors):
         self.follow("second")
         eventually(lambda: numbers_in(self.files / "second") == [2], "it went on")
 
-    def test_a_backup_from_before_a_run_that_the_sender_missed_gives_another_collector_a_doubt(self) -> None:
-        # The store notes its folder as it first hears the sender, and the next batch's commit has that.
-        eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a/collected").status == 200, "it had caught up")
-        self.send_some(2)
-        self.b.back_up("old")
-        eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a/collected").status == 200, "it had caught up")
+    def test_a_snapshot_from_before_a_run_that_the_sender_missed_gives_another_collector_a_doubt(self) -> None:
+        self.show_in_hot_folders("first", 1).stop()
+        self.send_some(1)
+        self.take_snapshot()
         self.a.kill()
         first = self.run_collector("folders", self.files / "first")
         eventually(lambda: numbers_in(self.inbox("first")) == [1, 2], "they were shown")
         first.stop()
-        self.b.kill()
-        self.b.restore("old")
-        self.b.start()
+        self.go_back_to_snapshot(keeps_folder=True)
         self.a.start()
-        self.assert_shows_nothing("second")
+        eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a/collected").status == 200, "it had caught up")
+        self.assertIn("000000000001-pay-0 and 1 more", self.receive("second", status=1))
+        self.assertEqual(numbers_in(self.files / "second"), [], "shown twice")
 
     def test_a_backups_own_last_collector_has_a_doubt_while_the_sender_is_away(self) -> None:
         self.start_former_collector_on_a_backup(keeps_folder=False)
@@ -417,14 +417,25 @@ class LoneGatewayTest(Collectors):
     def test_a_snapshots_own_last_collector_has_a_doubt_while_the_sender_is_away(self) -> None:
         self.start_former_collector_on_a_backup(keeps_folder=True)
 
-    def start_former_collector_on_a_backup(self, keeps_folder: bool) -> None:
+    def test_after_a_restart_in_an_outage_the_command_in_the_refusal_lets_that_collector_go_on(self) -> None:
         self.send_some(1)
-        self.receive("former")
+        self.receive("only")
         self.send_some(1)
-        self.b.back_up("old")
-        eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a/collected").status == 200, "it had caught up")
-        self.receive("holder")
         self.a.kill()
+        self.b.kill()
+        self.b.start()
+        advice = re.findall(r"`relaymesh (files take-over .*?)`", self.receive("only", status=1))
+        self.assertEqual(numbers_in(self.files / "only"), [1])
+        self.b.command(*shlex.split(advice[-1]))
+        self.follow("only")
+        eventually(lambda: numbers_in(self.files / "only") == [1, 2], "it went on")
+
+    def take_snapshot(self) -> None:
+        self.lab.fault("pause", self.b.name)
+        shutil.copytree(self.b.data_dir, self.b.data_dir.with_name("old"))
+        self.lab.fault("resume", self.b.name)
+
+    def go_back_to_snapshot(self, keeps_folder: bool) -> None:
         self.b.kill()
         store = self.b.data_dir / "store"
         original = store.rename(self.b.data_dir.with_name("original"))
@@ -436,6 +447,15 @@ class LoneGatewayTest(Collectors):
             shutil.rmtree(store)
             original.rename(store)
         self.b.start()
+
+    def start_former_collector_on_a_backup(self, keeps_folder: bool) -> None:
+        self.send_some(1)
+        self.receive("former")
+        self.send_some(1)
+        self.take_snapshot()
+        self.receive("holder")
+        self.a.kill()
+        self.go_back_to_snapshot(keeps_folder)
         self.run_collector("receive", "bank-a", self.files / "former").process.wait(PATIENCE_S)
         self.assertEqual(numbers_in(self.files / "former"), [1], "shown twice")
 

@@ -88,6 +88,19 @@ TEST_F(RestoredStore, StopsAWrongCollectorThatTheStaffLetGoOnOnceTheSenderIsBack
   EXPECT_NE(take("holder").others.stamp, told.stamp);
 }
 
+TEST_F(RestoredStore, OfAChannelThatHasEndedTellsItsOwnLastCollectorWhatAnotherMayHaveHad) {
+  const LeaseId former{take("former").number, "former"};
+  ASSERT_TRUE(claim(former, 1));
+  const auto backup = back_up();
+  set_sessions({});
+  time.run_for(kTerm);
+  hand_over("holder", 3);
+  ASSERT_TRUE(collect(3));
+  restore_while_the_sender_is_away(backup);
+  EXPECT_FALSE(claim(former, 2));
+  EXPECT_EQ(take("former").others.through, 4);
+}
+
 TEST_F(RestoredStore, HasNoFirstCollectorThatNeitherItNorTheSenderKnows) {
   hand_over("former", 0);
   const auto backup = back_up();

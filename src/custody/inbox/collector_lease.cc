@@ -44,7 +44,10 @@ void CollectorLease::follow_receiver() {
   if (receiver_.has_all() && !last_at_start_) last_at_start_ = receiver_.durable();
   follow_senders_turn();
   follow_start();
-  if (receiver_.position()) awaiting_sender_.wake(0, receiver_.position()->turn ? book_.lease().kept_turn : kMaxSeq);
+  if (const std::optional<Position>& position = receiver_.position()) {
+    follow_missed_collection();
+    awaiting_sender_.wake(0, position->turn ? book_.lease().kept_turn : kMaxSeq);
+  }
   const uint64_t claimed = within_chain(book_.lease().claimed.through);
   const uint64_t lost = std::max(book_.lease().lost_through, receiver_.once_released().seq);
   if (claimed == book_.lease().claimed.through && lost == book_.lease().lost_through) return;
@@ -91,6 +94,7 @@ std::optional<Outcome<CollectorLease::Taken>> CollectorLease::obstacle_to(const 
 
 void CollectorLease::take(const LeaseRequest& request, Reply<Taken> reply) {
   follow_start();
+  follow_missed_collection();
   if (request.through == 0 || obstacle_to(request)) return grant(request, std::move(reply));
   before_claim(request.collector, [this, request, reply = std::move(reply)](const Outcome<void>& free) {
     free ? grant(request, reply) : reply(tl::unexpected(free.error()));

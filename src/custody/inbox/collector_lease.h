@@ -129,6 +129,8 @@ class CollectorLease {
   void follow_start();
   /// The collector that was the last at this start may have had the batches through this one, in a run that is lost.
   void presume_lost_run(uint64_t through);
+  /// No sender stores the turns of a channel that has left the map, so any collector may have had its batches.
+  void follow_missed_collection();
   void follow_senders_turn();
   /// This disk has lost that turn, whose collector may have had the batches through this one.
   void restore_turn(LeaseRecord& lease, const CollectorTurn& turn, uint64_t through) const;
@@ -142,6 +144,8 @@ class CollectorLease {
   /// Of the last turn then.
   std::string alias_at_start_;
   Start start_ = Start::kUnheard;
+  /// The last of `Receiver::missed_collection` that the lease's record covers.
+  uint64_t missed_through_ = 0;
   Waiver waiver_;
   /// When each of the last few collectors was refused for want of the sender.
   std::map<std::string, Instant> turned_away_;

@@ -25,6 +25,13 @@ uint64_t last_before_start(const Position& position, uint64_t durable_at_start) 
   return std::max(position.forked ? 0 : position.furthest().seq, durable_at_start);
 }
 
+/// Its holder was granted it without news of what others may have handed over, and must ask again.
+void end_for_news(LeaseRecord& lease) {
+  lease.term = {};
+  lease.claimed = {};
+  lease.turn_runs = false;
+}
+
 }  // namespace
 
 bool CollectorLease::needs_sender(const std::string& collector) const {
@@ -77,6 +84,7 @@ bool CollectorLease::use_waiver(const std::string& collector) {
 
 void CollectorLease::await_start(const std::string& collector, Reply<void> go_on) {
   follow_start();
+  follow_missed_collection();
   if (start_ == Start::kCaughtUp || receiver_.is_stopped()) return go_on({});
   const Deadline deadline(started_at_ + kConfirmationPatience);
   // A batch that has come since the start shows that the sender is there, and its position is on the way.
@@ -165,10 +173,20 @@ void CollectorLease::presume_lost_run(uint64_t through) {
   HandedOver& handed = lease.handed;
   if (alias_of(handed.by) == alias_at_start_) handed.by = alias_at_start_;
   handed.add(alias_at_start_, {0, handed.by == alias_at_start_ ? handed.claimed.stamp : 0}, through, new_stamp());
-  // It was granted its lease without this news.
-  lease.term = {};
-  lease.claimed = {};
-  lease.turn_runs = false;
+  end_for_news(lease);
+  book_.set_lease(std::move(lease));
+}
+
+void CollectorLease::follow_missed_collection() {
+  const uint64_t missed = receiver_.missed_collection().value_or(0);
+  if (missed <= missed_through_) return;
+  missed_through_ = missed;
+  LeaseRecord lease = book_.lease();
+  lease.handed = handed_so_far();
+  // Under no name, so that the last collector is told too. Its own claim stays, by which it knows its position.
+  lease.handed.by_earlier = {std::max(lease.handed.by_earlier.through, missed), new_stamp()};
+  lease.handed.stamp = new_stamp();
+  end_for_news(lease);
   book_.set_lease(std::move(lease));
 }
 
@@ -208,11 +226,8 @@ void CollectorLease::restore_turn(LeaseRecord& lease, const CollectorTurn& turn,
       .stamp = new_stamp(),
       .by_earlier = knows_more ? Reach{std::max(others.through, turn.others.through), new_stamp()} : turn.others};
   lease.lost_through = std::max(lease.lost_through, through);
-  // Its holder was granted it without this news.
-  lease.term = {};
-  lease.claimed = {};
+  end_for_news(lease);
   lease.turn = turn;
-  lease.turn_runs = false;
 }
 
 }  // namespace relaymesh::custody

@@ -49,6 +49,9 @@ class Receiver : public protocol::StreamSink {
   [[nodiscard]] bool lacks_receipted() const { return position_ && position_->receipted > durable_; }
   /// The last batch that is collected. Nothing while the sender may yet show that the bank had collected more, or less.
   [[nodiscard]] std::optional<uint64_t> settled_collection() const;
+  /// No stream brings back a lost mark out of the map, or under a revoked key. This is then the last batch that
+  /// the bank may have collected on a later disk, or zero. Nothing while a statement's mark is being synced.
+  [[nodiscard]] std::optional<uint64_t> missed_collection() const;
   /// If this disk is known to have lost batches, the last that the bank can have read before. Otherwise zero.
   [[nodiscard]] Cursor once_released() const;
   /// Whether the cursor is among those batches, by the sender's word.
@@ -86,9 +89,6 @@ class Receiver : public protocol::StreamSink {
   [[nodiscard]] uint64_t awaited() const { return position_ && forked() ? position_->awaited : 0; }
   [[nodiscard]] bool knows_collection() const;
   [[nodiscard]] bool sender_lacks_turn() const;
-  /// No stream brings back a lost mark out of the map, or under a revoked key. This is then the last batch that
-  /// the bank may have collected on a later disk, or zero. Nothing while a statement's mark is being synced.
-  [[nodiscard]] std::optional<uint64_t> missed_collection() const;
   /// Reads the tombstone, and collects what a mark in it proves to be collected.
   void take_ending();
   /// Stores what `may_lack_batches` and `missed_collection` may rely on after a restart.
