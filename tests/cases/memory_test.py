@@ -1,16 +1,11 @@
 """docs/limits.md: a busy gateway's memory is bounded."""
 
-import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPException
-from pathlib import Path
 
-from fixture import PROGRAM
 from known_bug import known_bug
 from plain_mesh import CaseTest, star
-
-SLOW_DISK = Path(os.environ.get("RELAYMESH_SLOW_DISK", Path(PROGRAM).with_name("libslow_disk.so")))
 
 
 class MemoryTest(CaseTest):
@@ -18,14 +13,13 @@ class MemoryTest(CaseTest):
     def test_names_do_not_pile_up_in_memory_behind_slow_syncs(self) -> None:
         """Only the newest 65,536 should be whole in memory. Each has 1 KiB of properties, and a sync takes 0.1 s."""
         most_mib, thousands = 400, 400
-        mesh, slow_disks = self.mesh(), self.folder()
+        mesh = self.mesh()
         a, to_b = mesh["a"], mesh["a"].channel("b")
-        a.environment = {"LD_PRELOAD": str(SLOW_DISK), "SLOW_DISKS": str(slow_disks)}
+        a.allow_slow_syncs()
         mesh.start()
         to_b.deliver("first")
         mesh["b"].stop()
-        assert a.process is not None
-        (slow_disks / str(a.process.pid)).write_bytes(bytes(100))
+        a.slow_syncs(100)
         properties, end = {"Batch-Properties": "p=" + "v" * 1024}, time.monotonic() + 60
 
         def submit(thousand: int) -> None:

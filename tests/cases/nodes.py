@@ -16,6 +16,7 @@ from operator_tools import answers, metric
 from waiting import awaited, written
 
 TOKEN = "a-token-of-24-characters"
+SLOW_DISK = os.environ.get("RELAYMESH_SLOW_DISK", str(Path(PROGRAM).with_name("libslow_disk.so")))
 Done = subprocess.CompletedProcess[str]
 
 
@@ -126,6 +127,14 @@ class Node:
 
     def resume(self) -> None:
         self.send_signal(signal.SIGCONT)
+
+    def allow_slow_syncs(self) -> None:
+        """From its next start on."""
+        self.environment |= {"LD_PRELOAD": SLOW_DISK, "SLOW_DISKS": str(self.folder)}
+
+    def slow_syncs(self, milliseconds: int) -> None:
+        assert self.process is not None and "SLOW_DISKS" in self.environment
+        (self.folder / str(self.process.pid)).write_bytes(bytes(milliseconds))
 
     def log(self) -> str:
         return (self.folder / "log").read_text(errors="replace")

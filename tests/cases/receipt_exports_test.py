@@ -16,18 +16,21 @@ def submit_payments(pay: Channel, thousands: int, void_one_in: int) -> None:
 class ReceiptExportsTest(CaseTest):
     def assert_exports(self, gateway: Node) -> None:
         exported = gateway.command("bundle", "export", "--peer", "b", "-o", self.folder() / "a.bundle")
-        print("DBG", gateway.memory_mib("VmHWM"), len(gateway.channel("b", "pay").look_up("payment-0-1").body))
         self.assertEqual(exported.returncode, 0, exported.stderr)
 
     @known_bug("the answer is longer than")
     def test_receipts_can_be_exported_after_an_outage_in_which_many_payments_expired(self) -> None:
-        """Each receipt lists the void batches between it and a signed head, and few heads are heard in a backlog."""
+        """Each receipt lists the void batches between it and a signed head. Slow syncs make sure that heads are few."""
         mesh = self.mesh(terms=STOPPABLE).start()
         pay = mesh["a"].channel("b", "pay")
         pay.deliver("first")
         mesh["b"].stop()
-        submit_payments(pay, 16, void_one_in=2)
+        submit_payments(pay, 10, void_one_in=2)
+        mesh["b"].allow_slow_syncs()
+        mesh.firewall.mute(mesh["b"])
         mesh["b"].start()
+        mesh["b"].slow_syncs(1000)
+        mesh.firewall.heal()
         pay.deliver("last")
         self.assert_exports(mesh["a"])
 
