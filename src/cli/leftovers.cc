@@ -1,11 +1,13 @@
 #include "gateway/leftovers.h"
 
 #include <boost/json/serialize.hpp>
+#include <sstream>
 
 #include "bank/client/fields.h"
 #include "cli/gateway_access.h"
 #include "cli/progress.h"
 #include "cli/text_table.h"
+#include "custody/receipts/receipt.h"
 #include "group/founding/founding.h"
 
 namespace relaymesh::cli {
@@ -25,14 +27,16 @@ struct LeftoversOptions {
 
 /// A leftover that the group is not known to have.
 struct Doubt : Leftover {
-  /// The group knows a batch that is named or awaited, and may lack only its bytes.
-  enum class Knowledge : uint8_t { kUnknown, kNamed, kAwaited };
+  /// The group knows a batch that is named or awaited, and may lack only its bytes. It may have delivered one that is
+  /// perhaps forgotten, so that goes only if the staff name it.
+  enum class Knowledge : uint8_t { kUnknown, kPerhapsForgotten, kNamed, kAwaited };
 
   std::string obstacle;  ///< To sending it.
   Knowledge knowledge = Knowledge::kUnknown;
   bool is_stopped = false;  ///< It will never go, so no later one waits for it.
 
   [[nodiscard]] bool is_awaited() const { return knowledge == Knowledge::kAwaited; }
+  [[nodiscard]] bool has_number() const { return knowledge >= Knowledge::kNamed; }
 };
 
 bool is_outbound(const Leftover& one) { return one.side == custody::Side::kOutbox; }
@@ -43,16 +47,50 @@ custody::StopTerms terms_of(const Leftover& one) { return one.details.stop_terms
 using Hashes = std::map<std::string, std::string>;
 using Batches = std::map<std::string, bank::Batch>;
 
-Result<Hashes> find_sent(bank::Client& client, std::span<const Leftover> session, Batches& sent) {
+/// What an outbox says of some leftovers.
+struct Sent {
+  Batches batches;
+  /// The ids of those that it may have delivered and forgotten, with no receipt left to show it.
+  std::set<std::string> perhaps_forgotten;
+};
+
+/// Looks among the receipts of the batches whose ids the outbox has forgotten.
+Status search_vault(bank::Client& client, const Leftover& one, Sent& sent) {
+  std::string after;
+  do {
+    const std::string query =
+        fmt::format("/sent?bundle={:064}&id={}&after={}", 0, io::percent_encode(one.id), io::percent_encode(after));
+    RM_ASSIGN(const json::value page, client.get(bank::peer_path("archive", one.with, query), "/lines"));
+    std::istringstream lines(bank::text_at(page, "/lines"));
+    for (std::string line; std::getline(lines, line);) {
+      const Result<custody::Receipt> receipt = custody::parse_receipt(line);
+      if (!receipt || receipt->id != one.id || to_hex(receipt->sha256) != one.sha256) continue;
+      sent.batches[one.id] = {.id = one.id,
+                              .sha256 = one.sha256,
+                              .chain = to_hex(receipt->chain),
+                              .outcome = is_stopped(receipt->fate()) ? std::string(name_of(receipt->fate())) : ""};
+      return {};
+    }
+    if (bank::flag_at(page, "/may_lack_some")) sent.perhaps_forgotten.insert(one.id);
+    after = bank::text_at(page, "/next");
+    // After the unnamed channel, the pages go on to the others.
+  } while (!after.empty() && after.find(':') == std::string::npos);
+  return {};
+}
+
+Result<Hashes> find_sent(bank::Client& client, std::span<const Leftover> session, Sent& sent) {
   std::set<std::string> ids;
   for (const Leftover& one : session) ids.insert({one.id, terms_of(one).after});
   ids.erase("");
   RM_ASSIGN(const bank::Page page, client.find_sent(session.front().with, std::vector(ids.begin(), ids.end())));
-  Hashes hashes;
-  for (const bank::Batch& batch : page.batches) {
-    hashes[batch.id] = batch.sha256;
-    sent[batch.id] = batch;
+  for (const bank::Batch& batch : page.batches) sent.batches[batch.id] = batch;
+  // The bank may have sent one again under the number of an earlier one.
+  const bool may_be_forgotten = page.forgotten_through >= std::ranges::min_element(session, {}, &Leftover::seq)->seq;
+  for (const Leftover& one : session) {
+    if (may_be_forgotten && !one.id.empty() && !sent.batches.contains(one.id)) RM_TRY(search_vault(client, one, sent));
   }
+  Hashes hashes;
+  for (const auto& [id, batch] : sent.batches) hashes[id] = batch.sha256;
   return hashes;
 }
 
@@ -147,9 +185,10 @@ Result<std::vector<Doubt>> sift(const LeftoversOptions& options, bank::Client& c
                               return one.side != rest.front().side || one.with != rest.front().with;
                             }));
     rest = rest.subspan(session.size());
-    Batches sent;
+    Sent outbox;
+    Batches& sent = outbox.batches;
     Result<Hashes> hashes = check_shard(group, session.front().with.peer).and_then([&] {
-      return is_outbound(session.front()) ? find_sent(client, session, sent) : find_received(client, session);
+      return is_outbound(session.front()) ? find_sent(client, session, outbox) : find_received(client, session);
     });
     // Only now, since it may have learned those names a moment ago.
     const bool has_bytes = hashes && (!is_outbound(session.front()) || has_all_its_bytes(client, session.front().with));
@@ -163,6 +202,12 @@ Result<std::vector<Doubt>> sift(const LeftoversOptions& options, bank::Client& c
         doubts.push_back({one, "", Doubt::Knowledge::kAwaited});
       } else if (std::string why = hash && hash->empty() ? why_stopped(one, known, sent) : ""; !why.empty()) {
         doubts.push_back({one, std::move(why), Doubt::Knowledge::kUnknown, true});
+      } else if (hash == "" && one.problem.empty() && outbox.perhaps_forgotten.contains(one.id)) {
+        known[one.id] = one.sha256;
+        why =
+            fmt::format("the group may have delivered and forgotten it. If {} says that it lacks it, send it by its id",
+                        one.with.peer);
+        doubts.push_back({one, std::move(why), Doubt::Knowledge::kPerhapsForgotten});
       } else if (hash != one.sha256) {
         known[one.id] = one.sha256;
         doubts.push_back({one, obstacle_to(one, hash)});
@@ -210,7 +255,6 @@ Status list(const LeftoversOptions& options) {
     print_table(rows);
     fmt::print(
         "\nThe group does not know these, or may lack their bytes.\n"
-        "One that is older than its name retention may have been delivered.\n"
         "Check each against your records, then:\n"
         "  relaymesh leftovers send PEER ID...\n"
         "  relaymesh leftovers drop PEER ID...\n");
@@ -223,19 +267,20 @@ bool is_chosen(const LeftoversOptions& options, const Doubt& doubt) {
          (options.all || std::ranges::count(options.ids, doubt.id) > 0);
 }
 
-Result<std::vector<Doubt>> chosen(const LeftoversOptions& options, bank::Client& client) {
+/// All the doubts, once it has checked that those which are named are among them.
+Result<std::vector<Doubt>> sift_for_choice(const LeftoversOptions& options, bank::Client& client) {
   if (options.all == !options.ids.empty()) return fail("give a PEER and the ids, or --all");
   RM_ASSIGN(std::vector<Doubt> doubts, sift(options, client));
-  std::erase_if(doubts, [&](const Doubt& doubt) { return !is_chosen(options, doubt); });
   for (const std::string& id : options.ids) {
-    if (std::ranges::count(doubts, id, &Doubt::id) == 0)
+    if (std::ranges::none_of(doubts, [&](const Doubt& doubt) { return doubt.id == id && is_chosen(options, doubt); }))
       return fail("{:?} is no batch of {} that is in doubt here", id, options.with.label());
   }
   return doubts;
 }
 
-Status send_one(bank::Client& client, const Doubt& doubt) {
-  if (!doubt.obstacle.empty()) return fail("{}", doubt.obstacle);
+Status send_one(bank::Client& client, const Doubt& doubt, bool is_named) {
+  if (!doubt.obstacle.empty() && !(is_named && doubt.knowledge == Doubt::Knowledge::kPerhapsForgotten))
+    return fail("{}", doubt.obstacle);
   RM_ASSIGN(const bank::Content content, bank::hash_file(doubt.file));
   if (to_hex(content.sha256) != doubt.sha256) return fail("{} has changed", doubt.file.string());
   const custody::StopTerms terms = terms_of(doubt);
@@ -251,32 +296,42 @@ Status send_one(bank::Client& client, const Doubt& doubt) {
   // The fork lasts until the last of them has come.
   if (!doubt.is_awaited() || submitted.code != "forked") RM_TRY(submitted.stop);
   // The answer to a repeat does not show that its bytes were taken.
-  return doubt.knowledge == Doubt::Knowledge::kUnknown ? gateway::remove_leftover(doubt) : Status();
+  return doubt.has_number() ? Status() : gateway::remove_leftover(doubt);
 }
 
 Status send(const LeftoversOptions& options) {
   RM_ASSIGN(bank::Client client, options.gateway.client());
-  RM_ASSIGN(const std::vector<Doubt> doubts, chosen(options, client));
+  RM_ASSIGN(const std::vector<Doubt> doubts, sift_for_choice(options, client));
   // A batch may have named the one before it in `After`. One that is awaited has its number already.
-  std::set<std::string> held_up;
+  std::map<std::string, std::string> held_up_by;
   bool is_any_left = false;
+  bool is_any_awaited = false;
   for (const Doubt& doubt : doubts) {
-    const bool must_wait = held_up.contains(session_of(doubt)) && !doubt.is_awaited() && !doubt.is_stopped;
-    const Status sent = must_wait ? fail("it follows one that was not") : send_one(client, doubt);
+    if (!is_chosen(options, doubt)) {
+      // Only a stoppable channel keeps `After`, and its gateway then enforces that.
+      if (!doubt.has_number() && !doubt.details.stop_terms()) held_up_by.emplace(session_of(doubt), doubt.id);
+      continue;
+    }
+    const auto earlier = held_up_by.find(session_of(doubt));
+    const bool must_wait = earlier != held_up_by.end() && !doubt.is_awaited() && !doubt.is_stopped;
+    const Status sent = must_wait ? fail("it follows {:?}, which must be sent or dropped first", earlier->second)
+                                  : send_one(client, doubt, !options.all);
     is_any_left = is_any_left || !sent;
-    if (!sent && !doubt.is_stopped) held_up.insert(session_of(doubt));
+    is_any_awaited = is_any_awaited || doubt.is_awaited();
+    if (!sent && !doubt.is_stopped) held_up_by.emplace(session_of(doubt), doubt.id);
     const char* success = doubt.is_awaited() ? "offered to its forked session" : "accepted";
     fmt::print("{} {}: {}\n", doubt.id, session_of(doubt), sent ? success : "not sent: " + sent.error().message);
   }
-  if (std::ranges::any_of(doubts, &Doubt::is_awaited))
+  if (is_any_awaited)
     return fail("a session was forked. Run this again once `relaymesh fork list` shows that that has ended");
   return is_any_left ? fail("some batches are still in doubt") : Status();
 }
 
 Status drop(const LeftoversOptions& options) {
   RM_ASSIGN(bank::Client client, options.gateway.client());
-  RM_ASSIGN(const std::vector<Doubt> doubts, chosen(options, client));
+  RM_ASSIGN(const std::vector<Doubt> doubts, sift_for_choice(options, client));
   for (const Doubt& doubt : doubts) {
+    if (!is_chosen(options, doubt)) continue;
     RM_TRY(gateway::remove_leftover(doubt));
     fmt::print("{} {}: dropped\n", doubt.id, session_of(doubt));
   }

@@ -158,6 +158,37 @@ class LeftoversTest(MeshTest):
         resend["chain"] = BATCH["chain"]
         self.assertEqual(self.obstacles(), [])
 
+    def test_one_that_is_named_waits_for_the_earlier_ones_of_an_ordinary_channel(self) -> None:
+        self.keep(True, {"shards": [], "to": "b", "collected_through": 0, "batches": [], **BATCH, "state": "pending"})
+        index = self.file.with_name("index.json")
+        [first] = json.loads(index.read_text())
+        self.file.with_name("later").write_text("sound")
+        index.write_text(json.dumps([first, first | {"id": "later", "file": "later", "seq": 2}]))
+        early = relaymesh("leftovers", "send", "b", "later", *self.options, check=False)
+        self.assertIn('not sent: it follows "x"', early.stdout)
+        relaymesh("leftovers", "drop", "b", "x", *self.options)
+        self.assertIn("later to b: accepted", relaymesh("leftovers", "send", "b", "later", *self.options).stdout)
+
+    def test_one_that_the_group_may_have_forgotten_goes_only_if_it_is_named(self) -> None:
+        answer: dict[str, Any] = {"shards": [], "to": "b", "collected_through": 1, "forgotten_through": 1,
+                                  "batches": [], **BATCH, "state": "pending", "lines": "", "may_lack_some": True}
+        self.keep(True, answer)
+        self.assertIn("may have delivered", relaymesh("leftovers", "send", "--all", *self.options, check=False).stdout)
+        self.assertNotIn("headers", answer)
+        self.assertIn("x to b: accepted", relaymesh("leftovers", "send", "b", "x", *self.options).stdout)
+
+    def test_one_whose_receipt_is_in_the_vault_is_deleted_though_its_id_is_forgotten(self) -> None:
+        lab = self.start(parallel_paths(3), "--members", 3, "--retention", 1, "--name-retention", 1)
+        a = lab.gateway("a.1")
+        for batch_id in ("x", "later"):
+            eventually(lambda: a.put("b", batch_id, b"sound").status == 200, "it was delivered")
+        lab.gateway("b.1").collect("a", 2)
+        eventually(lambda: a.request("GET", "/v1/outbox/b").json().get("forgotten_through"), "its id was forgotten")
+        self.keep(True, {})
+        os.environ["RELAYMESH_TOKEN"] = a.token
+        self.assertEqual(relaymesh("leftovers", "send", "--all", *self.options[:2], "--gateway", a.url).stdout, "")
+        self.assertFalse(self.file.exists())
+
     def test_a_leftover_that_had_a_receipt_and_is_stopped_after_it_was_sent_is_in_doubt(self) -> None:
         lab = self.start(parallel_paths(3).set_channels("pay", "pay"), "--members", 3)
         a = lab.gateway("a.1")

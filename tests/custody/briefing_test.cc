@@ -28,6 +28,17 @@ TEST_F(Briefed, AnOutboxGoesOnSpooling) {
   EXPECT_THAT(inbox(), ::testing::ElementsAre("old", "first", "second"));
 }
 
+TEST_F(Briefed, AnOutboxStillCountsTheBatchesThatItMustFetch) {
+  ASSERT_THAT(put_sized("large", 20'000'000), HasReceipt(1));
+  restart(alpha, {});
+  connect(0s);
+  ASSERT_TRUE(time.run_until([&] { return !alpha->outbox_stats(kBeta).catching_up; }, 1min));
+  ASSERT_EQ(alpha->outbox_stats(kBeta).batches_to_fetch, 1);
+  hand_over(alpha);
+  ASSERT_FALSE(alpha->outbox_stats(kBeta).catching_up);
+  EXPECT_EQ(alpha->outbox_stats(kBeta).batches_to_fetch, 1);
+}
+
 TEST_F(Briefed, AnOutboxStillRefusesWhatItsPeerCouldNeverTake) {
   beta.disk.set_capacity(200 << 20);
   time.run_for(5s);

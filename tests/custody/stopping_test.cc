@@ -3,6 +3,7 @@
 #include "custody/exporting.h"
 #include "custody/inbox/collector_lease.h"
 #include "custody/two_banks.h"
+#include "store/segments.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -131,6 +132,23 @@ TEST_F(Stopping, ABatchAfterAStoppedOneIsRefusedOrStoppedToo) {
   EXPECT_EQ(fate_of("free"), Fate::kStored);
   EXPECT_THAT(put({.id = "later", .after = "first"}, content("later")), IsRefused(kPredecessorStopped));
   EXPECT_THAT(put({.id = "later", .after = "free"}, content("later")), HasReceipt(5));
+}
+
+TEST_F(Stopping, AWithdrawnBatchThatAResolutionLeavesOutStillStopsItsRepeatAndItsSuccessor) {
+  kill(beta);
+  ASSERT_THAT(put_sized("damaged", 5000, 0s), IsNotYet());
+  ASSERT_THAT(put("debit", 0s), IsNotYet());
+  ASSERT_THAT(put({.id = "credit", .after = "debit"}, content("credit"), 0s), IsNotYet());
+  ASSERT_THAT(withdraw("debit", 0s), IsNotYet());
+  time.run_for(10s);
+  restart(alpha);
+  restart(alpha);
+  alpha.disk.flip_a_bit(store::segment_name(1), 100);
+  restart(beta);
+  for (int round = 0; round < 3 && !alpha->fork(to_beta); ++round) connect();
+  ASSERT_TRUE(resolve({"credit"}));
+  EXPECT_NE(fate_of("credit"), Fate::kStored);
+  EXPECT_NE(value_of(put("debit")).fate(), Fate::kStored);
 }
 
 TEST_F(Stopping, AfterALostDiskABatchThatMayHaveBeenReadIsInDoubt) {

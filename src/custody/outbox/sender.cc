@@ -136,6 +136,8 @@ void Sender::set_map_status(MapStatus map_status) {
 
 void Sender::take_as_settled(const LargestBatch& largest) {
   caught_up_ = !book_.forked();
+  // Whoever is told that it has caught up goes by this count, and no stream may start for long.
+  list_missing();
   largest_batch_ = largest;
   context_.budgets().peers_disks.note(book_.peer(), largest_batch_);
 }

@@ -16,8 +16,12 @@ constexpr uint64_t kMostUncollectedNames = 16'000'000;
 constexpr Duration kLeastSurveyInterval = 10s;
 
 Outcome<void> check_resend(const Fork& fork, std::set<std::string> resend) {
+  std::set<std::string> stopped_and_lost;
   for (const Doubt& doubt : fork.in_doubt) {
-    if (doubt.can_resend) resend.erase(doubt.batch.id);
+    if (!doubt.can_resend && doubt.batch.fate != Fate::kStored) stopped_and_lost.insert(doubt.batch.id);
+    if (!doubt.can_resend || resend.erase(doubt.batch.id) == 0 || doubt.batch.fate != Fate::kStored) continue;
+    if (const auto terms = doubt.batch.details.stop_terms(); terms && stopped_and_lost.contains(terms->after))
+      return refuse(Code::kInvalid, "{:?} is After {:?}, which was stopped", doubt.batch.id, terms->after);
   }
   if (resend.empty()) return {};
   return refuse(Code::kInvalid, "{:?} is not a batch in doubt that can be sent again", *resend.begin());
@@ -361,6 +365,10 @@ void Sender::resolve(std::set<std::string> resend, Reply<void> reply) {
   if (awaits_old_batches()) return reply(refuse(Code::kForked, "there is nothing to resolve: {}", listed->reason));
   if (const Outcome<void> writable = context_.check_disk(); !writable) return reply(writable);
   if (const Outcome<void> valid = check_resend(*listed, resend); !valid) return reply(valid);
+  // Dropped, it would be forgotten. It must go on stopping its own repeats, and the batches that are After it.
+  for (const Doubt& doubt : listed->in_doubt) {
+    if (doubt.can_resend && doubt.batch.fate != Fate::kStored) resend.insert(doubt.batch.id);
+  }
   book_.set_drop_list(book_.drop_list().with(*listed, resend, forgotten()));
   link_->resolution = {std::move(resend), std::move(reply)};
   announce_resolution();
