@@ -27,9 +27,9 @@ struct LeftoversOptions {
 
 /// A leftover that the group is not known to have.
 struct Doubt : Leftover {
-  /// The group knows a batch that is named or awaited, and may lack only its bytes. It may have delivered one that is
-  /// perhaps forgotten, so that goes only if the staff name it.
-  enum class Knowledge : uint8_t { kUnknown, kPerhapsForgotten, kNamed, kAwaited };
+  /// The group knows a batch that is named or awaited, and may lack only its bytes. One that is suspected goes only if
+  /// the staff name it.
+  enum class Knowledge : uint8_t { kUnknown, kSuspected, kNamed, kAwaited };
 
   std::string obstacle;  ///< To sending it.
   Knowledge knowledge = Knowledge::kUnknown;
@@ -50,8 +50,8 @@ using Batches = std::map<std::string, bank::Batch>;
 /// What an outbox says of some leftovers.
 struct Sent {
   Batches batches;
-  /// The ids of those that it may have delivered and forgotten, with no receipt left to show it.
-  std::set<std::string> perhaps_forgotten;
+  /// By id, why one that it lacks may not be new to it.
+  std::map<std::string, std::string_view> suspicions;
 };
 
 /// Looks among the receipts of the batches whose ids the outbox has forgotten.
@@ -71,7 +71,8 @@ Status search_vault(bank::Client& client, const Leftover& one, Sent& sent) {
                               .outcome = is_stopped(receipt->fate()) ? std::string(name_of(receipt->fate())) : ""};
       return {};
     }
-    if (bank::flag_at(page, "/may_lack_some")) sent.perhaps_forgotten.insert(one.id);
+    if (bank::flag_at(page, "/may_lack_some"))
+      sent.suspicions[one.id] = "the group may have delivered and forgotten it";
     after = bank::text_at(page, "/next");
     // After the unnamed channel, the pages go on to the others.
   } while (!after.empty() && after.find(':') == std::string::npos);
@@ -88,6 +89,7 @@ Result<Hashes> find_sent(bank::Client& client, std::span<const Leftover> session
   const bool may_be_forgotten = page.forgotten_through >= std::ranges::min_element(session, {}, &Leftover::seq)->seq;
   for (const Leftover& one : session) {
     if (may_be_forgotten && !one.id.empty() && !sent.batches.contains(one.id)) RM_TRY(search_vault(client, one, sent));
+    if (page.names_as_dropped(one.sha256)) sent.suspicions[one.id] = "it was dropped when a fork was resolved";
   }
   Hashes hashes;
   for (const auto& [id, batch] : sent.batches) hashes[id] = batch.sha256;
@@ -202,12 +204,11 @@ Result<std::vector<Doubt>> sift(const LeftoversOptions& options, bank::Client& c
         doubts.push_back({one, "", Doubt::Knowledge::kAwaited});
       } else if (std::string why = hash && hash->empty() ? why_stopped(one, known, sent) : ""; !why.empty()) {
         doubts.push_back({one, std::move(why), Doubt::Knowledge::kUnknown, true});
-      } else if (hash == "" && one.problem.empty() && outbox.perhaps_forgotten.contains(one.id)) {
+      } else if (hash == "" && one.problem.empty() && outbox.suspicions.contains(one.id)) {
         known[one.id] = one.sha256;
-        why =
-            fmt::format("the group may have delivered and forgotten it. If {} says that it lacks it, send it by its id",
-                        one.with.peer);
-        doubts.push_back({one, std::move(why), Doubt::Knowledge::kPerhapsForgotten});
+        why = fmt::format("{}. If {} lacks it and should get it, send it by its id", outbox.suspicions[one.id],
+                          one.with.peer);
+        doubts.push_back({one, std::move(why), Doubt::Knowledge::kSuspected});
       } else if (hash != one.sha256) {
         known[one.id] = one.sha256;
         doubts.push_back({one, obstacle_to(one, hash)});
@@ -279,7 +280,7 @@ Result<std::vector<Doubt>> sift_for_choice(const LeftoversOptions& options, bank
 }
 
 Status send_one(bank::Client& client, const Doubt& doubt, bool is_named) {
-  if (!doubt.obstacle.empty() && !(is_named && doubt.knowledge == Doubt::Knowledge::kPerhapsForgotten))
+  if (!doubt.obstacle.empty() && !(is_named && doubt.knowledge == Doubt::Knowledge::kSuspected))
     return fail("{}", doubt.obstacle);
   RM_ASSIGN(const bank::Content content, bank::hash_file(doubt.file));
   if (to_hex(content.sha256) != doubt.sha256) return fail("{} has changed", doubt.file.string());

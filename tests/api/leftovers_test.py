@@ -169,11 +169,13 @@ class LeftoversTest(MeshTest):
         relaymesh("leftovers", "drop", "b", "x", *self.options)
         self.assertIn("later to b: accepted", relaymesh("leftovers", "send", "b", "later", *self.options).stdout)
 
-    def test_one_that_the_group_may_have_forgotten_goes_only_if_it_is_named(self) -> None:
+    def test_one_that_the_group_may_have_forgotten_or_dropped_goes_only_if_it_is_named(self) -> None:
         answer: dict[str, Any] = {"shards": [], "to": "b", "collected_through": 1, "forgotten_through": 1,
                                   "batches": [], **BATCH, "state": "pending", "lines": "", "may_lack_some": True}
         self.keep(True, answer)
         self.assertIn("may have delivered", relaymesh("leftovers", "send", "--all", *self.options, check=False).stdout)
+        answer |= {"may_lack_some": False, "dropped": [BATCH["sha256"]]}
+        self.assertIn("was dropped", relaymesh("leftovers", "send", "--all", *self.options, check=False).stdout)
         self.assertNotIn("headers", answer)
         self.assertIn("x to b: accepted", relaymesh("leftovers", "send", "b", "x", *self.options).stdout)
 
