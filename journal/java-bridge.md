@@ -2,6 +2,8 @@
 
 A bank's hub speaks JMS. A first bridge of 183 lines moved 30,000 messages, but "import, then collect" doubled 2,500 of them in 28 kills, and once a restarted bridge sent later messages first.
 
+[What the bridge may assume of its broker](bridge-and-broker.md) has since changed how spares wait, and how URLs are taken.
+
 ## Choices
 
 | Problem | Chosen | Not chosen |

@@ -12,7 +12,7 @@ import javax.jms.Message;
 
 /**
  * All that the bridge needs of ActiveMQ Classic's client, whatever a URL asks for. It goes by reflection, so that the
- * bridge builds and runs without ActiveMQ. journal/java-bridge.md has the broker's side of each rule.
+ * bridge builds and runs without ActiveMQ. journal/bridge-and-broker.md has the broker's side of each rule.
  */
 final class ActiveMq {
   /** Makes a consumer that is given nothing, and is passed over even where all consumers are exclusive. */

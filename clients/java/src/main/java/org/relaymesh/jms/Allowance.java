@@ -18,10 +18,11 @@ final class Allowance {
   private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration LONGEST_TIMEOUT = Duration.ofSeconds(64);
   /** A try at more costs about three seconds if it fails. */
-  private static final long GROWTH_NS = Duration.ofSeconds(60).toNanos();
+  private static final Duration AFTER_SHRINKING = Duration.ofSeconds(60);
+  private static final Duration AFTER_GROWING = Duration.ofSeconds(1);
 
   private long bytes = MOST_BYTES;
-  private long changedAt = System.nanoTime();
+  private long growsAt = System.nanoTime();
   private Duration timeout = FIRST_TIMEOUT;
   private long sentBytes;
 
@@ -37,7 +38,7 @@ final class Allowance {
 
   void begin() {
     sentBytes = 0;
-    if (System.nanoTime() - changedAt > GROWTH_NS) resize(Math.min(2 * bytes, MOST_BYTES));
+    if (System.nanoTime() - growsAt > 0) resize(Math.min(2 * bytes, MOST_BYTES), AFTER_GROWING);
   }
 
   /** After a failure the transaction must be undone, since the broker may still act on the send. */
@@ -47,8 +48,8 @@ final class Allowance {
     } catch (JMSException e) {
       if (!(e instanceof ResourceAllocationException) && !ActiveMq.isTimeout(e)) throw e;
       if (sentBytes > 0) {
-        // The floor keeps one pause of the broker from costing many minutes of small transactions.
-        resize(Math.max(sentBytes / 2, bytes / 16));
+        // The floor keeps one pause of the broker from making the transactions tiny.
+        resize(Math.max(sentBytes / 2, bytes / 16), AFTER_SHRINKING);
       } else if (timeout.compareTo(LONGEST_TIMEOUT) < 0) {
         // The queue is full of what others must take, or the broker is slow.
         timeout = timeout.multipliedBy(2);
@@ -63,8 +64,8 @@ final class Allowance {
     timeout = FIRST_TIMEOUT;
   }
 
-  private void resize(long size) {
+  private void resize(long size, Duration lasting) {
     bytes = Math.max(size, MESSAGE_BYTES);
-    changedAt = System.nanoTime();
+    growsAt = System.nanoTime() + lasting.toNanos();
   }
 }
