@@ -83,7 +83,7 @@ class DashboardTest(MeshTest):
             return " ".join(each.get("why", "") for each in page(lab, "overview")["sessions"]["unprotected"])
 
         eventually(lambda: "runs, but is cut off" in causes(), "it was said to be cut off", 0.3)
-        self.assertTrue(within(15, lambda: "a is down" not in causes(), 0.3), "it is also said to be down")
+        self.assertFalse(within(40, lambda: "a is down" in causes(), 0.3), "it is also said to be down")
 
     @known_bug("dead relays are listed as accused")
     def test_the_relays_of_a_dead_carrier_are_not_among_the_accused_of_the_last_day(self) -> None:

@@ -28,7 +28,7 @@ class RefillsTest(CaseTest):
         mesh.start()
 
         def to_fetch() -> list[int]:
-            return [a.api.session(peer)["batches_to_fetch"] for peer in peers]
+            return [each["catching_up"] or each["batches_to_fetch"] for each in map(a.api.session, peers)]
 
         self.assertTrue(within(30, lambda: not any(to_fetch())), f"the file is not made good: {to_fetch()}")
 
@@ -43,4 +43,5 @@ class RefillsTest(CaseTest):
         pay.deliver("next")
         a.wipe()
         mesh.start()
+        pay.deliver("last")
         self.assertTrue(within(15, lambda: a.metric("outbox_one_copy_batches") == 0), "the refill crawls")
