@@ -293,6 +293,25 @@ TEST_F(Ending, AStatementShowsWhichDisksLackAnUncollectedBatch) {
   EXPECT_FALSE(is_in_doubt());
 }
 
+TEST_F(Ending, AStatementShowsAProcessThatWasReplacedThatItLacksABatch) {
+  put_all({"a"});
+  channel.reset();
+  Bank replacement{.id = kBeta};
+  ASSERT_TRUE(start(replacement));
+  channel = std::make_unique<FakeChannel>(time, alpha->source_for(kBeta), replacement->sink_for(kAlpha));
+  put_all({"b"});
+  publish({});
+  ASSERT_TRUE(state(Side::kOutbox));
+  publish({});
+  EXPECT_TRUE(is_in_doubt());
+  EXPECT_THAT(get(2), IsRefused(kCatchingUp));
+  EXPECT_THAT(state(Side::kInbox), IsRefused(kCatchingUp));
+  EXPECT_EQ(awaited(), 1);
+  ASSERT_TRUE(state(Side::kInbox, 2));
+  publish({});
+  EXPECT_FALSE(is_in_doubt());
+}
+
 TEST_F(Ending, TheReceiversStatementTellsTheSenderAndLaterDisksOfALateCollection) {
   publish_channels({"cards"});
   in_channel = "cards";

@@ -96,6 +96,8 @@ class Receiver : public protocol::StreamSink {
   [[nodiscard]] bool is_current_in_its_era() const;
   /// Whether this disk had all by the latest end, or its staff have said that it lacks nothing.
   [[nodiscard]] bool has_seen_its_end() const;
+  /// Whether it has left the map, and a statement names a later batch than this disk has.
+  [[nodiscard]] bool is_behind_its_end() const;
   [[nodiscard]] std::string doubt_of_end() const;
   /// Takes up one of the link's `departed` that is collected, unless the sender has yet to take the last.
   void carry_mark();

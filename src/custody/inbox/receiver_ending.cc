@@ -7,6 +7,12 @@ namespace relaymesh::custody {
 
 void Receiver::take_ending() {
   ending_ = ending_of(context_, book_);
+  if (is_behind_its_end() && std::exchange(has_all_, false)) {
+    // Another process went on while this one slept, so what this one has heard or seen since its start is out of date.
+    was_settled_ = false;
+    position_.reset();
+    book_.set_certainty(InboxBook::Certainty{});
+  }
   for (const Mark& mark : ending_.marks()) {
     if (mark.seq <= book_.collected() || mark.seq > durable_) continue;
     const Read<Head> head = book_.chain().head(mark.seq);
@@ -44,6 +50,10 @@ void Receiver::note_certainty() {
 
 bool Receiver::has_seen_its_end() const {
   return book_.certainty().value_or(InboxBook::Certainty{}).ended_by >= std::max<uint64_t>(ending_.version, 1);
+}
+
+bool Receiver::is_behind_its_end() const {
+  return has_left_the_map() && !ending_.statements.empty() && ending_.statements.front().last > durable_;
 }
 
 bool Receiver::may_lack_batches() const {
