@@ -68,6 +68,10 @@ bool may_lack_receipts(const Gateway& gateway, const ChannelId& channel, bool se
   const auto ends = network::tombstones_of(gateway.map(), from, to, channel.name);
   if (ends.empty()) return true;
   const uint64_t held = sent ? custody.outbox_stats(channel).receipted_seq : custody.inbox_stats(channel).last_seq;
+  // An outcome that the sender never confirmed is left out.
+  if (const auto last = custody.proof(channel, held);
+      !sent && !last && last.error().code == custody::Refusal::Code::kCatchingUp)
+    return true;
   const std::vector<network::FinalStatement> statements = network::genuine_statements(gateway.map(), ends.back());
   return statements.empty() || std::ranges::any_of(statements, [&](const auto& one) { return one.last > held; });
 }
