@@ -121,6 +121,8 @@ The marks for a refill and a takeover stay. They are all that there is with a se
 
 ## Holding when the sender is away
 
+[A start now catches up first](start-catches-up.md), which has replaced this section and the next.
+
 Two doubles are left, and in each two histories look the same. The rule elsewhere is then to hold, so we built that: no turn begins until the sender has stored it, and after a start no claim is taken until the sender is heard.
 It is two conditions in `needs_sender`, and `files take-over` is the staff's way round. Each history ran once on real processes, with `receive`.
 

@@ -211,5 +211,15 @@ TEST_F(RestoredStore, TellsAFormerCollectorOfBatchesThatComeBackAfterTheStaffLet
   EXPECT_EQ(take("former").others.through, 5);
 }
 
+TEST(LeaseRecords, OfRelease070AreReadWithoutTheirFoldersIdentity) {
+  const custody::LeaseRecord lease{.number = 2, .collector = "only", .turn = {1, custody::alias_of("only")}};
+  Writer old;
+  lease.write(old);
+  old.text("inode and birth").varint(1);
+  Reader reader(old.view());
+  EXPECT_EQ(custody::LeaseRecord::read(reader), lease);
+  EXPECT_TRUE(reader.ok());
+}
+
 }  // namespace
 }  // namespace relaymesh::testing

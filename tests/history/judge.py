@@ -279,7 +279,7 @@ def lawful_answers(history: History) -> Findings:
             lawful.add((400, "bad_request"))
         if history.bank(exchange.bank).members:
             lawful |= {(503, "no_owner"), (504, "in_doubt")}
-        if exchange.withdraws:
+        if exchange.withdraws or exchange.kind == "claim":
             lawful.add((504, "in_doubt"))
         if exchange.kind == "put":
             lawful |= {MAP_ERRORS[fault.action] for fault in history.faults(exchange.start, exchange.end)
