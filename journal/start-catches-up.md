@@ -57,6 +57,9 @@ After a start it shows nothing past that number until it has an agreement over e
 
 A correction could only say "in doubt". It may now say any outcome for a batch that is neither agreed nor collected. A void batch has no bytes, so to store it the receiver drops it and all that follow. The sender asks for that only if it has them all.
 
+Our first build withheld in a fork too, and the simulator's seed 84000023 stalled. A disk that is older than the sender's names can get no agreement, and its fork ends only when the bank collects its batches again.
+So a batch that a forked sender knows to be collected is shown. It is `awaited`, so no poll or collector takes it for new.
+
 ## What it costs
 
 - A restart during a peer's outage stops that peer's collector until `files take-over`. So does an inbox's very first claim in an outage.

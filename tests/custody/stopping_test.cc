@@ -147,6 +147,8 @@ TEST_F(Stopping, AWithdrawnBatchThatAResolutionLeavesOutStillStopsItsRepeatAndIt
   restart(beta);
   for (int round = 0; round < 3 && !alpha->fork(to_beta); ++round) connect();
   ASSERT_TRUE(resolve({"credit"}));
+  // The receiver has started, so it shows an outcome only after the sender has it.
+  time.run_for(1s);
   EXPECT_NE(fate_of("credit"), Fate::kStored);
   EXPECT_NE(value_of(put("debit")).fate(), Fate::kStored);
 }
@@ -287,6 +289,25 @@ TEST_F(UnheardOutcome, IsNotShownByTheDiskThatDecidesAgain) {
   restart(beta, first);
   connect();
   EXPECT_EQ(fate_of("pay"), Fate::kStored);
+}
+
+TEST_F(UnheardOutcome, ThatTheSenderHasForgottenCanBeCollectedAgainToEndTheFork) {
+  alpha.options = {.retention = 1s, .name_retention = 1s};
+  restart(alpha);
+  connect();
+  channel.reset();
+  put("pay", 0s).value();
+  const SimulatedDisk::Image unheard = deliver_unheard(2);
+  connect();
+  put_all({"third", "fourth"});
+  ASSERT_TRUE(collect(4));
+  time.run_for(2min);
+  restart(beta, unheard);
+  connect();
+  ASSERT_EQ(beta->inbox_stats(from_alpha).awaited_seq, 2);
+  ASSERT_TRUE(collect(2));
+  time.run_for(1min);
+  EXPECT_THAT(put("later"), HasReceipt(5));
 }
 
 TEST_F(UnheardOutcome, IsShownOnTheStaffsWord) {

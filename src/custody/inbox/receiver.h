@@ -151,7 +151,7 @@ class Receiver : public protocol::StreamSink {
   /// Renewed when the book is cut back, since a sync that began before that says nothing of the batches to come.
   Lifetime numbering_;
   bool has_live_store_ = false;
-  /// By the last owner or the staff.
+  /// By the last owner or the staff, or as collected long ago.
   uint64_t vouched_through_ = 0;
   /// No other disk can have had a later batch. Nothing until the sender is heard.
   std::optional<uint64_t> disputable_through_;

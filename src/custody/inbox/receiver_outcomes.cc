@@ -36,6 +36,12 @@ void Receiver::bound_disputes(const Position& position) {
   }
   if (!disputable_through_) disputable_through_ = std::max(durable_at_start_, position.offered);
   take_agreement(*position.agreement);
+  if (!position.forked) return;
+  // The bank has dealt with these on a later disk, and the fork lasts until it has collected them here too.
+  const auto collected = position.unsigned_collected.find(book_.channel());
+  const uint64_t dealt_with =
+      std::max(position.awaited, collected != position.unsigned_collected.end() ? collected->second : 0);
+  vouched_through_ = std::max(vouched_through_, std::min(dealt_with, durable_));
 }
 
 void Receiver::take_agreement(const Agreement& agreement) {
