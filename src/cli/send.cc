@@ -11,6 +11,7 @@
 #include "cli/run.h"
 #include "cli/send_to_many.h"
 #include "custody/receipts/receipt.h"
+#include "ledger/days.h"
 
 namespace relaymesh::cli {
 namespace {
@@ -54,7 +55,12 @@ Result<bank::Submission> common_details(const SendOptions& options) {
   RM_TRY(custody::check_properties(common.properties));
   if (options.expires.empty()) return common;
   common.expires_at = custody::parse_rfc3339(options.expires);
-  if (double seconds = 0; CLI::detail::lexical_cast(options.expires, seconds) && seconds >= 0 && seconds <= 1e9)
+  // As seconds, a day such as 20270109 would be eight months off.
+  const bool is_compact_day = options.expires.size() == 8 &&
+                              node::parse_day(fmt::format("{}-{}-{}", options.expires.substr(0, 4),
+                                                          options.expires.substr(4, 2), options.expires.substr(6)));
+  if (double seconds = 0;
+      !is_compact_day && CLI::detail::lexical_cast(options.expires, seconds) && seconds >= 0 && seconds <= 1e9)
     common.expires_at =
         std::chrono::floor<custody::SigningTime::duration>(std::chrono::system_clock::now() + from_seconds(seconds));
   if (!common.expires_at) return fail("--expires takes seconds from now, or a time such as 2027-01-06T17:00:00+01:00");

@@ -154,6 +154,8 @@ std::string describe_terms(const custody::Label& label) {
   std::string terms = label.name.empty() ? "" : fmt::format(", with the file name {:?}", label.name);
   for (const auto& [name, value] : label.details.properties()) terms += fmt::format(", with {}={:?}", name, value);
   if (const auto time = label.details.expires_at()) terms += ", expiring at " + custody::to_text(*time);
+  if (const auto stop = label.details.stop_terms(); stop && !stop->after.empty())
+    terms += fmt::format(", only after {:?}", stop->after);
   return label.fate == custody::Fate::kStored ? terms : terms + ", withdrawn";
 }
 

@@ -1,7 +1,6 @@
 """docs/banks/api.md: the gateway ignores nothing that would change a request's meaning."""
 
 from channel import PAYMENT
-from known_bug import known_bug
 from plain_mesh import STOPPABLE, CaseTest
 from waiting import day
 
@@ -13,7 +12,6 @@ class HeadersTest(CaseTest):
         self.pay = self.a.channel("b", "pay")
         self.pay.deliver("first")
 
-    @known_bug("the change was ignored in silence")
     def test_a_repeat_with_another_correlation_id_is_refused_or_told(self) -> None:
         """The header is a property, and a repeat may change none but those for tracing."""
         receipt = self.pay.deliver("payment", headers={"Correlation-Id": "order-1"})
@@ -23,7 +21,6 @@ class HeadersTest(CaseTest):
         self.assertTrue(repeat.status == 409 or "Batch-Properties-Dropped" in repeat.headers,
                         "the change was ignored in silence")
 
-    @known_bug("the second line was left out in silence")
     def test_a_second_tracestate_line_is_kept_or_named_as_dropped(self) -> None:
         """Two lines mean the same as one with a comma. A proxy that adds its own entry sends two."""
         lines = {"traceparent": f"00-{'ab' * 16}-{'cd' * 8}-01", "tracestate": "bank=1", "Tracestate": "proxy=2"}
@@ -33,14 +30,12 @@ class HeadersTest(CaseTest):
         is_named = "tracestate" in answer.headers.get("Batch-Properties-Dropped", "")
         self.assertTrue(answer.status == 400 or is_kept or is_named, "the second line was left out in silence")
 
-    @known_bug("stored a day late")
     def test_a_misspelt_expiry_header_stores_no_late_payment(self) -> None:
         for header in ("Batch-Expiry", "Batch_Expires"):
             answer = self.pay.decide(header, headers={header: f"{day(-1)}T00:00:00Z"}, details="required")
             self.assertNotEqual(answer.status, 200, f"with {header} it was stored a day late")
             self.assertIn(answer.status, (400, 410))
 
-    @known_bug("stored a day late")
     def test_send_takes_no_compact_date_for_a_number_of_seconds(self) -> None:
         """Banks write a day as 20270109."""
         file = self.folder() / "payment.xml"

@@ -97,6 +97,19 @@ TEST_F(Receipts, BindEveryField) {
   }
 }
 
+TEST_F(Receipts, OfVersion1HaveNoDetails) {
+  Receipt forged = value_of(put("last"));
+  ASSERT_TRUE(forged.details.accepted_at);
+  ASSERT_EQ(forged.head_seq, forged.seq);
+  forged.sent.reset();
+  Writer head;
+  head.text(forged.from).text(forged.to).varint(forged.head_seq).raw(forged.chain);
+  forged.stored.signature = key_of(kBeta).sign("relaymesh head 1", head.view());
+  const Status verdict = custody::verify(forged, *map);
+  ASSERT_FALSE(verdict);
+  EXPECT_THAT(verdict.error().message, HasSubstr("version 1"));
+}
+
 TEST_F(Receipts, WaitForTheMapThatListsANewKeyAndOldOnesStillVerify) {
   auto rotated = std::make_shared<network::Map>(*map);
   rotated->enrolments[1] = {.keys = {key_of(kBeta, 1).public_key()}, .former_keys = {key_of(kBeta).public_key()}};

@@ -96,6 +96,22 @@ class StoreTest(MeshTest):
             file.unlink()
         self.assertIn("are missing", self.refusal("store", "check", holders[0]))
 
+    def test_a_salvage_prints_what_must_stop_a_payment(self) -> None:
+        lab = self.start(parallel_paths(2).set_channels("pay", "pay"))
+        sender, node = lab.gateway("a"), lab.nodes()["a"]
+
+        def put(name: str, headers: dict[str, str]) -> int:
+            return sender.request("PUT", f"/v1/outbox/b/{name}?channel=pay&wait=0", b"1", headers).status
+
+        eventually(lambda: put("first", {}) == 200, "the channel worked")
+        lab.fault("kill", "b")
+        eventually(lambda: put("cover", {}) == 202, "it was spooled")
+        eventually(lambda: put("pay", {"After": "cover"}) == 202, "it was spooled")
+        lab.fault("kill", "a")
+        eventually(lambda: not is_running(node["pid"]), "the gateway ends")
+        self.assertIn('"pay", only after "cover": saved',
+                      relaymesh("store", "salvage", node["data_dir"], self.folder() / "saved").stdout)
+
     def test_a_bank_collects_its_way_out_when_another_program_fills_the_disk_before_a_write(self) -> None:
         unshare = ["unshare", "--map-root-user", "--mount"]
         if subprocess.run([*unshare, "true"], capture_output=True).returncode != 0:

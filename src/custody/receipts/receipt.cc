@@ -342,6 +342,9 @@ Status verify_fate(const Receipt& receipt, const network::Map& map) {
   RM_ASSIGN(const Stops stops, stops_at_head(receipt));
   const Head head{.seq = receipt.head_seq, .link = hash, .other_links = receipt.other_links, .stops = stops};
   const Statement stored{StatementKind::kStored, receipt.from, receipt.to, head, receipt.channel};
+  // Only the receiver signs that version, so it could have made them up.
+  if (!receipt.sent && (receipt.details.accepted_at || !receipt.details.more.empty()))
+    return fail("a receipt of version 1 has no time of acceptance and no properties");
   if (!receipt.sent) return check_signer(map, receipt.to, stored.old_signer(map, receipt.stored.signature));
   const std::optional<crypto::PublicKey> sender =
       Statement{StatementKind::kSent, receipt.from, receipt.to, head, receipt.channel}.signer(map, *receipt.sent);

@@ -52,7 +52,11 @@ custody::Outcome<custody::Properties> stated_properties(const io::HttpHeaders& h
 custody::Properties incidental_properties(const io::HttpHeaders& headers) {
   custody::Properties properties;
   for (const auto& [header, name] : kIncidental) {
-    const std::string_view value = headers.find(header).value_or("");
+    // Several lines mean the same as one with commas (RFC 9110, section 5.3).
+    std::string value;
+    for (const auto& [field, line] : headers.fields) {
+      if (iequals(field, header) && !line.empty()) value.append(value.empty() ? "" : ",").append(line);
+    }
     if (!value.empty() && !says_nothing(value)) properties.emplace(name, value);
   }
   return properties;
@@ -72,7 +76,7 @@ void DroppedProperties::compare(const custody::Properties& incidental, const cus
   if (incidental.empty()) return;
   const custody::Properties properties = kept.properties();
   for (const auto& [name, value] : incidental) {
-    if (!properties.contains(name)) names_.insert(name);
+    if (const auto own = properties.find(name); own == properties.end() || own->second != value) names_.insert(name);
   }
 }
 
