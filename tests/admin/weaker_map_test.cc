@@ -202,7 +202,7 @@ TEST_F(WeakerMap, ANodeThatLeftReturnsWithoutLeaveOnlyWithTheKeysThatItHeldThen)
     enrol(name, name == "c" ? "site,,,1000," : "relay,ash,bonn,1000,");
     const std::string lost = public_keys_[name];
     const std::string kept = to_hex(crypto::Identity::generate(random).public_key());
-    edit(lost, kept + " " + lost);
+    edit(lost, fmt::format("{} {}", kept, lost));
     take();
     edit(" " + lost, "");
     take();
@@ -210,7 +210,7 @@ TEST_F(WeakerMap, ANodeThatLeftReturnsWithoutLeaveOnlyWithTheKeysThatItHeldThen)
     std::tie(nodes_, enrolments_) = before;
     take();
     std::tie(nodes_, enrolments_) = enrolled;
-    edit(kept, kept + " " + lost);
+    edit(kept, fmt::format("{} {}", kept, lost));
     EXPECT_THAT(weaker(), AllOf(HasSubstr(lost + " was withdrawn, and is BACK"), Not(HasSubstr(kept))));
     edit(" " + lost, "");
     take();
