@@ -101,6 +101,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Resending on evidence, and not on a timer](resends-on-evidence.md)
 - [What a session with no lease answers](verdict.md)
 - [When a whole carrier fails](whole-carriers.md)
+- [A round finds out for itself where its routes stop](rounds-find-their-own-stops.md)
 
 ### Links and processor time
 
@@ -158,10 +159,13 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Who vouches for a file that the gateway has lost](who-vouches-for-a-lost-file.md)
 - [Two faults of the commands that no design removes](what-a-command-cannot-know.md)
 - [One collector at a time](collector-lease.md)
+- [A receiver that starts catches up first](start-catches-up.md)
 - [A file in doubt waits for a person](files-in-doubt.md)
+- [A record of each hand-over](record-of-hand-overs.md)
 - [Tracing a name](tracing-a-name.md)
 - [Proxies and stock clients](proxies-and-clients.md)
 - [A Java client and a JMS bridge](java-bridge.md)
+- [What the JMS bridge may assume of its broker](bridge-and-broker.md)
 
 ### Groups
 
@@ -236,8 +240,8 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [The ledger is too high while an attacker moves (open)](bugs/ledger-counts-dropped-frames.md)
 - [Three forks come though the receiver's disk is sound (open)](bugs/forks-with-one-sound-disk.md)
 - [Two mixers can draw dependent weights (open)](bugs/mixers-draw-dependent-weights.md)
-- [`infeasible` came late, and batches crossed the broken cut](bugs/late-refusals.md)
 - [Two very slow disks of three stop the sound member's shards (partly open)](bugs/two-slow-disks-stop-a-shard.md)
+- [`infeasible` came late, and batches crossed the broken cut](bugs/late-refusals.md)
 
 ## Fixed bugs
 
@@ -248,6 +252,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A `chmod -R` beside a busy writer reordered marked files](bugs/chmod-job-reorders-marked-files.md)
 - [A `chmod` made a done file vanish, and it or a long name stopped an outbox](bugs/unchecked-file-taken-for-another.md)
 - [A `chmod` made an early marker count](bugs/chmod-revives-a-marker.md)
+- [A `failover:` URL reordered a backlog, and kept a spare from taking over](bugs/bridge-fails-over-unseen.md)
 - [A backlog larger than the free disk delivered nothing](bugs/backlog-wedges-collector.md)
 - [A backlog was sent while new batches got `503 checking_routes`](bugs/backlog-goes-to-an-unheard-peer.md)
 - [A backup of an earlier chain erased unread batches](bugs/old-backup-erases-batches.md)
@@ -275,6 +280,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A collection ahead of a refill counted for other batches](bugs/collection-ahead-of-another-chain.md)
 - [A coordinator that first started on a full disk never stored its audit key](bugs/audit-key-lost-on-a-full-disk.md)
 - [A coordinator's start took a map that some nodes were too old for](bugs/coordinator-start-skips-wire-guard.md)
+- [A copy of the outbox made a stale marker look fresh](bugs/copy-freshens-a-marker.md)
 - [A copy of the outbox renewed a stale marker](bugs/copy-renews-marker.md)
 - [A copy that brought the marker first, and was cut short, had half its file delivered](bugs/cut-copy-passes-for-whole.md)
 - [A crash lost the payload of batches that had had their receipts for seconds](bugs/crash-loses-receipted-payload.md)
@@ -292,6 +298,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A delivered file was refused after a limit was lowered](bugs/accepted-file-filed-as-failed.md)
 - [A departed or revoked bank's ledger was lost with the coordinator's disk](bugs/departed-bank-ledger.md)
 - [A departed sender's traffic left the bill without a word](bugs/departed-sender-vanishes-from-bill.md)
+- [A deposed owner ended a long poll with "nothing newer"](bugs/deposed-owner-ends-a-poll.md)
 - [A deposed owner listed batches that had been collected since](bugs/deposed-owner-lists-collected-batches.md)
 - [A disk that turned read-only served none of its sound batches](bugs/read-only-disk-hides-batches.md)
 - [A displaced gateway confirmed a collection](bugs/displaced-confirms-collection.md)
@@ -299,6 +306,8 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A dropped file that the bank submitted again was held again after a restart](bugs/folders-hold-resubmitted.md)
 - [A feasible session got `422` as its peer came back](bugs/peer-return-gives-wrong-422.md)
 - [A file in doubt that was put back went to `failed` again](bugs/file-put-back-fails-again.md)
+- [A file in doubt was collected once a clean-up had removed it](bugs/missing-file-ends-a-doubt.md)
+- [A file that a backup put back in `sending` was delivered twice](bugs/restored-sending-folder-sends-twice.md)
 - [A file that came unseen with an old marker overtook earlier files](bugs/old-marker-overtakes.md)
 - [A file that waited for an id's second firm went to the first, if the id returned to it](bugs/second-firms-file-goes-to-the-first.md)
 - [A file that was renamed over SFTP was never sent](bugs/sftp-rename-never-taken.md)
@@ -337,6 +346,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A held file was lost if another machine moved it into the inbox just before an `rm -r`](bugs/held-file-moved-in-unseen.md)
 - [A journal could take frames from the blocks of an earlier one](bugs/journal-stale-blocks.md)
 - [A journal that a full disk left in one file stayed so](bugs/second-journal-never-returns.md)
+- [A kill left a marker that sent a later, unmarked file](bugs/kill-leaves-a-marker.md)
 - [A kill on a full disk went back to a map in which a revoked key was valid](bugs/kill-on-a-full-disk-forgets-revocation.md)
 - [A kill or a full disk ate a file's marker](bugs/ready-marker-eaten.md)
 - [A kill stranded a file behind the folders' own empty checksum](bugs/kill-leaves-empty-checksum.md)
@@ -346,8 +356,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A leading line break, or a whole URL, got `400`](bugs/leading-crlf-or-whole-url.md)
 - [A limit on threads aborted a gateway](bugs/thread-limit-aborts-gateway.md)
 - [A limited token saw other peers' files, and all metrics](bugs/limited-token-sees-too-much.md)
-- [A member that stalled was not heard while it had a dead end or a failed disk](bugs/stalling-member-is-not-heard.md)
-- [A policer at a tenth of the rented rate closed a very short link](bugs/policer-closes-a-short-link.md)
 - [A link crawled once its repairs were spent](bugs/link-crawls-without-repairs.md)
 - [A link stayed closed on the word of a process that was gone](bugs/report-outlives-its-process.md)
 - [A link that was cut one way counted as starved](bugs/one-way-cut-counts-as-starved.md)
@@ -373,6 +381,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A member that could not reach the others never answered](bugs/unheard-member-never-answers.md)
 - [A member that lacked a relay accepted batches that the map could not protect](bugs/member-accepts-against-the-map.md)
 - [A member that reached no relay kept its shards](bugs/member-without-wan.md)
+- [A member that stalled was not heard while it had a dead end or a failed disk](bugs/stalling-member-is-not-heard.md)
 - [A member that was listed but did not run made `bill` fail for good](bugs/idle-member-fails-bill.md)
 - [A member that was paused for seconds usually got a whole new copy](bugs/short-pause-costs-whole-copy.md)
 - [A member that was ready again still answered `503 no_owner`](bugs/ready-member-has-no-owner.md)
@@ -395,6 +404,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A new map made a group refuse batches to a peer that was down](bugs/handover-stops-spooling.md)
 - [A new map made infeasible sessions accept batches](bugs/new-map-forgets-a-broken-cut.md)
 - [A new map that only the old advice fitted could crash a gateway](bugs/map-that-only-advice-fits-crashes.md)
+- [A new run of the sender had reads turned away](bugs/new-sender-refuses-reads.md)
 - [A no-break space in `nodes.csv` defeated `avoid` and `unit=carrier`](bugs/no-break-space-defeats-policies.md)
 - [A node never listened again after a change of its port was undone](bugs/undone-port-change-never-listens.md)
 - [A node never tried its coordinator's second address](bugs/http-tries-one-address.md)
@@ -414,12 +424,16 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A peer's old backup put files in `failed` that were then delivered](bugs/peers-restore-fails-delivered-files.md)
 - [A plain refusal became `504 in_doubt` while a group was founded](bugs/founding-doubts-a-refusal.md)
 - [A plan kept a draining relay that no session needed](bugs/needless-draining-relay.md)
+- [A policer at a tenth of the rented rate closed a very short link](bugs/policer-closes-a-short-link.md)
 - [A policy missed a relay whose region was spelt in another case](bugs/policy-misses-relay-by-case.md)
 - [A poll denied a channel that had left the map](bugs/poll-denies-a-channel-that-left.md)
 - [A power cut undid `leftovers drop`](bugs/dropped-leftover-returns.md)
+- [A power loss soon after a restore emptied the restored segments](bugs/restored-segments-never-synced.md)
 - [A process that had not heard of its clone denied a stored batch](bugs/clone-denies-batch.md)
 - [A process that slept through its clone's start and a key rotation answered `422`](bugs/rotation-hides-a-clone.md)
+- [A proxy's password with `%20` was changed](bugs/percent-in-a-proxy-password.md)
 - [A reader that kept removing and making `inbox/PEER` got files twice](bugs/remade-inbox-doubles-files.md)
+- [A receipt was signed for a resumed batch that was damaged](bugs/resumed-part-taken-on-trust.md)
 - [A receiver gave a receipt for a batch that it knew it had lost](bugs/receipt-for-batch-known-lost.md)
 - [A receiver on a backup older than the sender's names stayed stopped](bugs/old-backup-sticks-hot-folders.md)
 - [A receiver whose folder was deleted went on signing receipts](bugs/deleted-store-gives-receipts.md)
@@ -438,13 +452,16 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A relay with dead neighbours was closed, and a feasible session got `422`](bugs/refused-on-a-guess.md)
 - [A removal was taken though too few members answered, and stopped the shards that still served](bugs/removal-stops-shards.md)
 - [A removed holder's word let an empty disk revive an old term](bugs/removed-holder-revives-a-term.md)
+- [A rename that failed after it had its effect doubled or skipped a file](bugs/failed-rename-had-its-effect.md)
 - [A repeated `send` failed at once after its gateway's restart](bugs/send-repeat-fails-after-restart.md)
 - [A repeated file let a later one overtake an earlier one](bugs/repeated-file-breaks-order.md)
 - [A repeated request got `207` with every part refused](bugs/every-part-refused-with-207.md)
+- [A replaced gateway denied a batch of a channel that had ended](bugs/replaced-gateway-denies-an-ended-channels-batch.md)
 - [A replaced gateway said that there were no more receipts](bugs/replaced-gateway-denies-receipts.md)
 - [A replaced machine handed over collected files again](bugs/new-machine-doubles-files.md)
 - [A replaced machine that returned ignored the proof of its replacement](bugs/replaced-gateway-ignores-dismissal.md)
 - [A replaced signer's map passed with the present `operator.pub`](bugs/replaced-signer-passes-the-present-file.md)
+- [A replay hid a segment that was cut short](bugs/replay-hides-a-short-segment.md)
 - [A restart forgot a handover that neighbours had shown](bugs/restart-forgets-handover.md)
 - [A restart in a takeover set the best copy aside](bugs/restart-in-a-takeover.md)
 - [A restart went back to a map in which a revoked key was valid](bugs/restart-forgets-revocation.md)
@@ -498,21 +515,29 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A slow `rm -r` of many files passed for a reader](bugs/slow-rm-passes-for-a-reader.md)
 - [A slow member's network cut off a multipart request again and again](bugs/slow-member-cuts-off-multipart.md)
 - [A slow reader's download ended short](bugs/slow-download-is-cut.md)
+- [A spare JMS bridge sent later messages first](bugs/spare-bridge-overtakes.md)
 - [A stale draft of a group took the place of a lone store](bugs/stale-draft-becomes-group.md)
+- [A standby showed again the files that were imported behind an unread one](bugs/standby-repeats-imported-files.md)
+- [A standby's report hid a vanished file from `status`](bugs/standby-hides-vanished-files.md)
 - [A start on a full disk without a segment ruined the journal](bugs/dropped-part-ruins-journal.md)
+- [A start on a short `redo` destroyed both journals](bugs/short-redo-destroys-journals.md)
 - [A start on an old map broke the audit log's chain](bugs/old-map-breaks-audit-chain.md)
 - [A starved gateway answered `503` before it could learn that the mesh lagged](bugs/starved-gateway-gives-up-at-once.md)
+- [A starved member did not see that it ran late](bugs/reviews-hide-a-starved-members-lateness.md)
 - [A stop during a call of the token crashed or hung](bugs/stop-during-a-token-call.md)
 - [A stop left a waiting submission out of the audit log](bugs/stop-drops-audit-lines.md)
 - [A stopped `receive` never printed files that it had saved](bugs/receive-never-prints-file.md)
 - [A store whose lost batches were fetched back was still called damaged](bugs/mended-store-still-called-damaged.md)
 - [A takeover ignored a member that was being removed](bugs/takeover-ignores-a-leaving-member.md)
 - [A thin generation in the hostile close at 6 Gbit/s](bugs/thin-at-the-close.md)
+- [A token's line with no token made its limit the secret](bugs/limit-becomes-the-secret.md)
 - [A total of bytes that a spreadsheet had shortened was called false](bugs/shortened-total-of-bytes.md)
 - [A version that was never published misled `bill`](bugs/unpublished-version-misleads-bill.md)
 - [A very narrow link made a session's state flap](bugs/narrow-link-flaps-the-state.md)
 - [A volume that came late, or was away, gave files the wrong bytes](bugs/late-mount.md)
+- [A volume that failed with no reboot made `receive` print up to 64 paths twice](bugs/failed-volume-repeats-paths.md)
 - [A volume that was away for a second stranded files](bugs/disk-hiccup-strands-files.md)
+- [A volume that was mounted late made `receive --follow` repeat files](bugs/late-mount-repeats-files.md)
 - [A waiting `map_file` was taken too soon, unseated, or forgotten](bugs/waiting-map-file-goes-astray.md)
 - [A waiting `send --all` sent again what a fork had dropped](bugs/send-all-resends-a-dropped-batch.md)
 - [A waiting file was overtaken, if another program took its id](bugs/taken-id-breaks-order.md)
@@ -524,6 +549,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A wiped sender dropped names that had fitted its limit](bugs/wipe-forgets-names-that-fit.md)
 - [A wiped sender learned names that it had forgotten](bugs/wipe-revives-forgotten-names.md)
 - [A wiped sender's channel came back at 3 MB/s, beside an idle stream](bugs/one-way-channel-comes-back-slowly.md)
+- [A withdrawal was refused, and stopped the batch all the same](bugs/refused-withdrawal-stops-the-batch.md)
 - [A withdrawn token was still given batches](bugs/withdrawn-token-keeps-open-requests.md)
 - [A withdrawn token's waiting upload was delivered, through another member](bugs/owner-never-hears-that-a-client-left.md)
 - [A write to etcd was sent twice, and lost to itself](bugs/etcd-swap-loses-to-itself.md)
@@ -536,6 +562,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [After a gateway's restore, `bill` failed with nothing missing, or passed with most of it missing](bugs/two-lost-disks-lower-bill.md)
 - [After a group's owner was paused, the dashboard counted its traffic again](bugs/dashboard-counts-a-members-past-again.md)
 - [After a long outage, `422` outlasted the repair by up to 4 s](bugs/long-outage-keeps-422.md)
+- [After a power loss on btrfs, a file in `sent` was called withdrawn](bugs/sent-file-called-withdrawn.md)
 - [After a power loss, `receive` printed hundreds of paths again with no warning](bugs/receive-reprints-after-a-power-loss.md)
 - [After a power loss, one flipped bit dropped a second's accepted batches](bugs/flipped-bit-after-a-power-loss.md)
 - [After a price change, the ledger's own figures were `price_too_high`](bugs/price-change-disputes-ledgers-figures.md)
@@ -543,10 +570,13 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [After a restore, lost days passed for days on which the gateway was stopped](bugs/restored-gateway-hides-lost-days.md)
 - [After a snapshot was restored, hot folders sent a file that `fork resolve` dropped](bugs/snapshot-vouches-for-a-dropped-file.md)
 - [After a start over, a coordinator fetched no earlier map from its peer](bugs/no-backfill-after-a-start-over.md)
+- [After a takeover or a restore, a collector was not told of another's claims](bugs/start-forgets-a-collector.md)
 - [After an outage, a session with uneven routes crawled for 10 s](bugs/uneven-routes-crawl.md)
 - [After both disks rolled back, `collected` took any number](bugs/collected-takes-any-number.md)
 - [After recovery from a stolen key, honest traffic stayed on the thief's ledger page](bugs/recovery-map-on-the-thiefs-page.md)
+- [After the coordinator's clock was set back, `history` hid outages](bugs/history-after-a-clock-is-set-back.md)
 - [After the recovery from a stolen operator's key, a bank was another firm for good](bugs/operator-key-recovery-strands-bank.md)
+- [An `in` bridge did not start where its machine's name did not resolve](bugs/bridge-resolves-its-host.md)
 - [An `rm -r` that failed on a new file collected the unread files](bugs/failed-rm-collects-unread.md)
 - [An `rm -r` that is interrupted among the held files collects them](bugs/interrupted-rm-collects-held-files.md)
 - [An `rm -r` that lists the inbox between the moves of two held files collects the first](bugs/rm-lists-between-two-moves.md)
@@ -566,6 +596,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [An invoice passed though its total left out its own credit](bugs/total-leaves-out-a-credit.md)
 - [An old backup on a read-only disk answered look-ups by name](bugs/read-only-backup-answers-by-name.md)
 - [An old disk gave `accepted_through` for a channel that had left](bugs/old-disk-says-accepted-through.md)
+- [An old disk showed an outcome that a later disk had signed otherwise](bugs/takeover-calls-a-receipted-payment-void.md)
 - [An open fork went on ageing](bugs/fork-ages-while-stopped.md)
 - [An owner on 0.3.3 took a named channel for the unnamed one](bugs/old-owner-ignored-the-channel.md)
 - [An owner that had lost a sender's relays kept its shard for good](bugs/cut-off-owner-waits-for-absent-sender.md)
@@ -594,6 +625,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Behind a proxy, `send` called a delivered batch refused](bugs/send-says-refused-after-502.md)
 - [Bugs of sessions and links that the work on 0.3.0 had already fixed](bugs/older-session-bugs.md)
 - [Commands exited with 0 when their output was lost](bugs/stdout-write-errors.md)
+- [Commands sent their token in clear off loopback](bugs/commands-send-tokens-in-clear.md)
 - [Commands took their list of peers from a member that was cut off](bugs/clients-stay-with-a-cut-off-member.md)
 - [Commands waited up to 37 s on a silent member](bugs/commands-wait-on-a-silent-member.md)
 - [Damage near a segment's end reached every copy after a restart of all](bugs/settled-tail-spreads-damage.md)
@@ -611,6 +643,8 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Frequent restarts stopped the retention clock](bugs/restarts-stop-retention-clock.md)
 - [Full and failed members misjudged or misnamed themselves](bugs/full-and-failed-members.md)
 - [Going back to 0.2.0 stranded files in `sending/`](bugs/way-back-strands-files.md)
+- [Going back to 0.4.1 skipped an unprinted file, and handed over files in doubt](bugs/going-back-misreads-a-cursor.md)
+- [Headers and deadlines were ignored in silence](bugs/headers-ignored-in-silence.md)
 - [Held files that the bank had removed were held again](bugs/held-files-held-again.md)
 - [Held files that were deleted at once came back for ever](bugs/held-files-came-back-for-ever.md)
 - [Honest invoices for a group's quiet links were disputed](bugs/group-keepalives-dispute-invoice.md)
@@ -620,6 +654,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Honest subtotals and credits were disputed](bugs/subtotals-and-credits-disputed.md)
 - [Honest totals were billed again, and bare figures were left out](bugs/invoice-totals-billed-again.md)
 - [Honest traffic under a thief's map could not be billed](bugs/thiefs-bank-leaves-a-page-unbilled.md)
+- [Hot folders from a backup that fell between saving files and showing them showed them again](bugs/backup-between-saving-and-showing.md)
 - [Hot folders sent a departed bank's waiting file to another firm that got its id](bugs/waiting-files-go-to-a-newcomer.md)
 - [Hot folders with no copy of a peer's keys send a waiting file to a newcomer](bugs/folders-without-keys-trust-a-newcomer.md)
 - [In a fork, `trace` denied every batch](bugs/trace-denies-forked-batches.md)
@@ -632,6 +667,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Lowering `api.old_audit_files` deleted the file between those set aside and the log](bugs/lowered-limit-leaves-a-hole-in-the-log.md)
 - [Making a member a witness stopped shards](bugs/witness-change-stops-shards.md)
 - [Many names froze a gateway, and under a cap on memory it could not start again](bugs/many-names.md)
+- [Many slow readers erased batches that had receipts](bugs/slow-readers-erase-batches.md)
 - [Maps, bills and receipts were written open to all, whatever the umask](bugs/outputs-ignore-umask.md)
 - [Members kept a token that etcd would never take](bugs/etcd-token-is-kept.md)
 - [Members that were left behind could neither deliver nor take over](bugs/fenced-site-cannot-take-over.md)
@@ -647,6 +683,8 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [On a tight disk, a shard's third copy never gave back collected batches](bugs/nudges-hold-back-removals.md)
 - [On btrfs, a power loss put collected files back in the inbox](bugs/moves-half-stored-on-btrfs.md)
 - [On slow links a live bank showed as `peer_down`](bugs/slow-links-show-peer-down.md)
+- [On sshfs, `--collect removed` collected the files of an inbox that was replaced](bugs/share-hides-a-replaced-inbox.md)
+- [One bad bit in a member's `group` made `store salvage` save nothing](bugs/salvage-needs-the-pledges.md)
 - [One bad bit in a page of names hid up to 128 sound batches](bugs/damaged-name-hides-sound-bytes.md)
 - [One bad bit on one member destroyed all three copies](bugs/damage-spreads-to-all-copies.md)
 - [One bad byte sent every later file to `failed/`, and they were then delivered](bugs/mended-fork-fails-files.md)
@@ -669,7 +707,9 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [One session's policy kept a restarted uplink closed for the others](bugs/policy-keeps-uplink-closed.md)
 - [One slow answer stopped the hot folders' collection for ten times as long](bugs/slow-answer-delays-collection.md)
 - [One start with a wrong key broke the audit log for good](bugs/wrong-key-breaks-audit-log.md)
+- [One text that ActiveMQ could not decode stopped a queue for ever](bugs/bridge-wedges-on-a-text.md)
 - [One waiting file with a Latin-1 name stopped the hot folders' reports](bugs/latin1-name-blinds-status.md)
+- [One wide, slow or distant failure got batches refused](bugs/wide-or-slow-faults-within-z-get-503.md)
 - [Ordinary titles and totals were refused, and a misspelt carrier was accused of everything](bugs/invoice-forms.md)
 - [Over a slow link, each file was uploaded 14 to 28 times](bugs/slow-link-repeats-uploads.md)
 - [Overload could raise the bill](bugs/overload-thins-and-names.md)
@@ -687,6 +727,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Resolving rewound a sound sender to its peer's old backup](bugs/resolve-rewinds-sound-sender.md)
 - [Restored hot folders sent a file again, once the retention of ids was raised](bugs/raised-retention-doubles-a-restored-file.md)
 - [Restored hot folders sent a file that `fork resolve` had dropped](bugs/restored-folders-send-a-dropped-file.md)
+- [Retired keys returned with no `--accept-weaker`](bugs/retired-keys-return-unremarked.md)
 - [Retired relays were named as suspects, and accused their honest neighbour](bugs/retired-relays-are-named.md)
 - [Rot during a mending replaced the last sound bytes](bugs/rot-during-a-mending.md)
 - [Rotating a coordinator's `key_file` broke its audit log](bugs/coordinators-key-rotation-breaks-its-log.md)
@@ -704,8 +745,20 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Status counts a copy on a removed member that it no longer lists](bugs/unlisted-members-copy-counts.md)
 - [Status raised a false alarm about etcd, and missed a true one](bugs/etcd-alarm-is-wrong.md)
 - [Subtotals in more forms were disputed, or hid an overcharge](bugs/subtotals-in-more-forms.md)
+- [The JMS bridge collected payments that never reached the queue](bugs/bridge-loses-under-flow-control.md)
+- [The JMS bridge delivered a void payment if its queue had an option](bugs/bridge-fails-into-its-own-queue.md)
+- [The JMS bridge delivered again what the hot folders had handed over](bugs/bridge-repeats-another-collector.md)
+- [The JMS bridge dropped properties, and passed on some that steer STOMP](bugs/bridge-drops-properties.md)
+- [The JMS bridge hung on a backlog, and could block its whole broker](bugs/bridge-waits-for-its-own-memory.md)
+- [The JMS bridge sent a dropped payment again after its broker's restart](bugs/bridge-trusts-redelivered.md)
+- [The JMS bridge sent its token in clear off loopback](bugs/bridge-token-in-clear.md)
+- [The Java client got "void" for a batch that lost disks may have had](bugs/java-never-says-sent-before.md)
+- [The Java client never got a large file through a proxy that buffers](bugs/java-hangs-up-on-a-buffering-proxy.md)
+- [The SFTP page's loop imported files out of order](bugs/sftp-loop-passes-a-file.md)
+- [The SFTP page's loop stopped for good at a name that is not ASCII](bugs/sftp-loop-stops-at-an-umlaut.md)
 - [The bystander test failed when the bad bank's own sessions were slow to start](bugs/bystander-test-counts-the-bad-banks-retries.md)
 - [The collector took its own look at a file for the bank's, and unread files were lost with their folder](bugs/own-read-loses-unread.md)
+- [The commands never left a dead member whose proxy answered 502](bugs/commands-stay-with-a-dead-members-proxy.md)
 - [The coordinator's memory grew for hours](bugs/coordinator-memory-grows.md)
 - [The dashboard counted a session's past dollars again when it returned to the map](bugs/returned-session-counts-its-past-again.md)
 - [The dashboard said "No billed traffic" of billed traffic](bugs/dashboard-denies-billed-traffic.md)
@@ -714,8 +767,12 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [The dashboard said "on course" while a session refused every batch](bugs/dashboard-on-course-with-full-spool.md)
 - [The dashboard said "on course" while every batch got `503`](bugs/dashboard-on-course-while-refusing.md)
 - [The etcd test failed whenever a sync took over 200 ms](bugs/etcd-test-fails-on-a-slow-disk.md)
+- [The example client hung on a dead machine, and never recovered from an error](bugs/example-client-keeps-a-dead-connection.md)
+- [The example reader died of a proxy's error page](bugs/example-reader-dies-of-a-502.md)
 - [The folders of an earlier group took over a new one](bugs/earlier-group-takes-over.md)
 - [The history of takeovers failed now and then with `never_stale`](bugs/history-heals-a-stale-majority.md)
+- [The hot folders collected the unread files of an ended channel](bugs/ended-channel-collects-unread-files.md)
+- [The hot folders filled the audit log after a bank had left](bugs/folders-ask-for-an-ended-inbox.md)
 - [The hot folders overwrote a signed receipt](bugs/folders-overwrite-receipts.md)
 - [The hot folders sent again a batch that the operator had dropped](bugs/folders-resend-dropped.md)
 - [The key of a bank that had left could not be revoked](bugs/departed-key-cannot-be-revoked.md)
@@ -749,6 +806,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Two banks with small disks waited for each other for ever](bugs/disk-room-deadlock.md)
 - [Two changes of owner after a quiet day made a shard "damaged" on every member](bugs/reused-segment-number.md)
 - [Two dead relays gave neither delivery nor a refusal](bugs/live-route-never-tried.md)
+- [Two exports to one file left a bundle that did not verify](bugs/two-exports-share-a-draft.md)
 - [Two faults with keys on a token](bugs/token-leads.md)
 - [Two forks that needed no decision did not end](bugs/forks-that-were-never-judged-again.md)
 - [Two imports at once left a key on a token unreadable](bugs/two-imports-at-once.md)
@@ -770,10 +828,15 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [With `--settle`, a periodic `chmod -R` stopped an outbox](bugs/chmod-job-stops-settling.md)
 - [With a lost cursor, files that were being imported came again](bugs/lost-cursor-doubles-imports.md)
 - [With a lost cursor, one unreadable file in `done` stopped its inbox](bugs/unreadable-file-stops-a-new-cursor.md)
+- [With carriers dark, a gateway searched for excuses until it stopped reading its links](bugs/excuses-stall-the-gateway.md)
 - [With large packets dropped, a session kept accepting batches and delivered none](bugs/large-packets-dropped.md)
 - [With no birth times, a removed inbox passed for an emptied one](bugs/inbox-without-birth-time.md)
 - [With no fault, a standby session resent and paid the full surplus for 10 s](bugs/standby-leaves-a-sound-route.md)
+- [With workers, the audit log had false `renumber` lines and batches twice](bugs/workers-renumber-the-audit-log.md)
+- [`--again` doubled payments that nobody had decided about](bugs/bridge-again-is-a-mode.md)
+- [`--check` passed an expired revocation list](bugs/check-passes-an-expired-list.md)
 - [`--check` passed settings with which the role does not start](bugs/check-skips-files.md)
+- [`--collect removed` collected the files of an inbox that was replaced during a look](bugs/inbox-replaced-during-a-look.md)
 - [`--each` and `map compare` left out a session that was slowed further](bugs/further-slowing-is-not-listed.md)
 - [`/onward` refused sound batches before a damaged one](bugs/onward-refuses-sound-batches.md)
 - [`422` went on after the relays were mended, while the peer was down](bugs/peer-down-keeps-422.md)
@@ -781,6 +844,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`GET /v1/inbox` listed collected batches as uncollected](bugs/inbox-news-lists-collected-batches.md)
 - [`GET /v1/inbox` said "no batches" from a disk that had not caught up](bugs/all-inbox-says-nothing.md)
 - [`MapBehind` never fired at a bank that watched only its own gateway](bugs/map-behind-never-fires-at-a-bank.md)
+- [`Receipt.verify` passed a receipt that the receiver had made alone](bugs/java-verifies-one-signature.md)
 - [`UndecodableGenerations` did not name a hub's lesser peer](bugs/undecodable-alert-names-no-peer.md)
 - [`X.TMP` and `day.ready` were never sent, with no word](bugs/upper-case-tmp-never-sent.md)
 - [`accepted_through` counted batches that were not yet synced](bugs/accepted-through-before-sync.md)
@@ -801,31 +865,44 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`chown -R` reordered marked files](bugs/chown-reorders-marked-files.md)
 - [`cp -a` into the outbox made a moved file overtake](bugs/cp-a-reorders-moved-files.md)
 - [`ends_by_itself` was false in the very state that it names](bugs/ends-by-itself-was-false.md)
+- [`files done` collected another channel's batch of the same number](bugs/files-done-goes-by-number.md)
 - [`fork list` denied a fork after a restart](bugs/fork-denied-after-restart.md)
 - [`fork resolve --drop-all=false` dropped every batch in doubt](bugs/false-flag-drops-all.md)
+- [`fork resolve` forgot a withdrawal](bugs/resolution-forgets-a-withdrawal.md)
 - [`fork resolve` said "no fork to resolve" after it had resolved the fork](bugs/resolve-says-refused-after-it-resolved.md)
 - [`group add` stopped at an empty member](bugs/group-add-stops-at-an-empty-member.md)
 - [`group add` succeeded at a member with an earlier group's disk](bugs/group-add-at-a-stranger-succeeds.md)
 - [`group create` refused look-ups and polls](bugs/group-create-refuses-lookups.md)
 - [`group create` stopped the spooling for a peer that was down](bugs/group-create-stops-spooling.md)
 - [`group create` turned a known lack into "nothing newer"](bugs/group-forgets-a-known-lack.md)
+- [`history` ended a member's link failure that lasted](bugs/history-ends-a-members-link-failure.md)
 - [`incidents` pinned old evidence on the carrier that has the relay's id now](bugs/incidents-blame-the-later-carrier.md)
 - [`key import` took a cut TLS key, and an unwrapped key could be dumped](bugs/token-takes-a-cut-key.md)
+- [`leftovers list` deleted the only copy of a batch that had a receipt](bugs/leftovers-delete-the-only-copy.md)
+- [`leftovers send` doubled a batch whose id was forgotten, and broke `After`](bugs/leftovers-send-a-forgotten-batch.md)
 - [`map keys`, `fetch` and `compare` each left something out](bugs/map-commands-miss-keys-and-changes.md)
+- [`map publish --wait` repeated a `403` until its timeout](bugs/publish-repeats-a-403.md)
+- [`map publish --wait` said that every node had the map, though a member lacked it](bugs/waiting-member-hides-the-list.md)
 - [`plan --each` missed a stall of small batches](bugs/each-judges-one-plan.md)
 - [`plan --scale` let a standby session grow twice as far as it can](bugs/scale-mixes-plans.md)
 - [`plan` showed other routes than the mesh ran](bugs/plan-breaks-ties-by-place.md)
+- [`receipt verify` printed made-up properties of a receipt of version 1](bugs/version-1-receipt-with-properties.md)
 - [`receive --all --follow` said nothing after a rollback](bugs/all-follow-misses-fork.md)
 - [`receive --all --wait` said "nothing new" though a new channel had a batch](bugs/receive-all-misses-a-first-channel.md)
 - [`receive --all` failed with many inboxes](bugs/receive-all-fails-at-a-hub.md)
 - [`receive --all` said "nothing new" though its last check had failed](bugs/receive-ignores-a-failed-last-check.md)
 - [`receive --follow` ended when its gateway restarted](bugs/follow-dies-with-gateway.md)
+- [`receive` collected files that it had only staged](bugs/staged-files-count-as-printed.md)
+- [`receive` printed and collected an empty file from a share](bugs/share-loses-a-write.md)
+- [`receive` took a file in its folder for one that it had printed](bugs/twin-counts-as-printed.md)
 - [`send --after` held only its first file, and `send --all` counted no receipt behind a void file](bugs/send-after-holds-only-the-first-file.md)
 - [`send --after` let a file pass, if a pending repeat came before it](bugs/pending-repeat-displaces-after.md)
 - [`send --all --no-wait` waited for a map, and did not say so](bugs/send-all-no-wait-waits-for-a-map.md)
 - [`send --all` at a restored gateway left out a peer, and succeeded](bugs/send-all-leaves-out-a-peer.md)
 - [`send --all` left out a peer, at a member that had missed a map](bugs/old-map-hides-an-outbound-peer.md)
 - [`send --all` sent a file again before a restored gateway had heard its peer](bugs/send-all-outruns-the-peers-word.md)
+- [`send --all`, run again, sent the file that a fork had dropped](bugs/send-all-again-sends-a-dropped-file.md)
+- [`send --property` exited with 0 though a proxy had dropped the property](bugs/another-property-hides-a-dropped-one.md)
 - [`send --to` refused a token for just those peers](bugs/send-to-refuses-a-limited-token.md)
 - [`send --wait 0` failed for a stored batch of a session that had left the map](bugs/send-with-no-wait-misses-a-removed-sessions-receipt.md)
 - [`send` called a batch in doubt stored if it could not ask about forks](bugs/send-ignores-failed-fork-query.md)
@@ -839,7 +916,10 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`status` said that compression would have saved 130%](bugs/compression-saves-over-everything.md)
 - [`store check` and `store salvage` did not read a member's folder](bugs/store-check-refuses-member.md)
 - [`store check` listed nothing once a segment was short or missing](bugs/store-check-stops-at-segment.md)
+- [`store salvage` did not say that a payment was `After` a withdrawn one](bugs/salvage-leaves-out-after.md)
 - [`tar` stranded marked files](bugs/tar-strands-marked-files.md)
 - [`trace` showed the peer's file in place of one in doubt](bugs/trace-hides-fork-behind-namesake.md)
 - [`trace` showed yesterday's file with no warning while the hot folders were dead](bugs/trace-hides-stopped-folders.md)
 - [`trace` showed yesterday's file, with no word of what held up today's](bugs/trace-shows-yesterdays-file.md)
+- [`trace` told a limited token about other channels](bugs/trace-beyond-a-tokens-channels.md)
+- [`withdraw NAME` stopped an earlier, good file of that name](bugs/withdraw-stops-an-earlier-file.md)

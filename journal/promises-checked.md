@@ -338,7 +338,7 @@ Here **held** means only that it held in these runs. No gateway lost, changed, d
 
 | Run | What happened | Our reading |
 |---|---|---|
-| Collectors after restores: one of two random runs, and the short case | Collector A runs, and then B. The receiver is backed up, and another batch arrives. B hands it over while the sender is down. The receiver is restored into a new folder, and the sender returns. A then hands that batch over again, and exits with 0. A new collector has it in doubt | This is the second case of the [known issue](../docs/known-issues.md#a-collectors-lease-is-lost-while-the-sender-is-away). It needs no `take-over`, and happens though the backup names B as the last collector. A's doubt covers only the batches in the backup |
+| Collectors after restores: one of two random runs, and the short case | Collector A runs, and then B. The receiver is backed up, and another batch arrives. B hands it over while the sender is down. The receiver is restored into a new folder, and the sender returns. A then hands that batch over again, and exits with 0. A new collector has it in doubt | This is the second case of the [known issue](start-catches-up.md). It needs no `take-over`, and happens though the backup names B as the last collector. A's doubt covers only the batches in the backup |
 | `lab run` on `examples/ocean`, with `alder-london` and `birch-london` dead from 4 s to 22 s | `oak-bude` had no fault, and was named 146 ms after they restarted. Five more seeds passed, at half the load or less | The cause is not known. More than z relays were down, and they are two of its four neighbours |
 | `check.py lab --seed 9110 --members 4 --sites 2 --witness --takeovers --mixed --channels pay --instant pay` | `delivered_in_the_end` named 331 batches that were not collected within 120 s | All 3,800 of that channel had been read. The checker's collector reads them again one by one, at about 20 a second under this load, and had reached 3,469 |
 | The same run | `true_expiry` named one batch, whose `stored_at` is 5.5 s after its expiry | It was accepted 3 s before its expiry, while one receiving member had a slow disk and another was cut off. The promise excludes the sync that follows the receiver's decision. That fits, but nothing shows when the receiver decided |
