@@ -155,7 +155,7 @@ struct State {
     const auto step = [&](bool happened) {
       if (happened) emit(t), t = *this;
     };
-    for (u8 collector = 1; collector <= collectors; ++collector) {
+    for (int collector = 1; collector <= collectors; ++collector) {
       step(t.take(collector)), step(t.begin_turn(collector)), step(t.hand_over(collector));
       step(t.release(collector)), step(t.back_up(collector));
     }
