@@ -296,7 +296,8 @@ TEST_F(Ending, AStatementShowsWhichDisksLackAnUncollectedBatch) {
 TEST_F(Ending, AStatementShowsAProcessThatWasReplacedThatItLacksABatch) {
   put_all({"a"});
   channel.reset();
-  Bank replacement{.id = kBeta};
+  Bank replacement;
+  replacement.id = kBeta;
   ASSERT_TRUE(start(replacement));
   channel = std::make_unique<FakeChannel>(time, alpha->source_for(kBeta), replacement->sink_for(kAlpha));
   put_all({"b"});
