@@ -27,6 +27,20 @@ Stopped relays get no room instead of leaving the graph, so one graph and its sh
   For the same reason, one bank's evidence counts only for its own sessions.
 - **No lock.** A yes reserves nothing. Coordinators share no state, so a lock at one would promise what another could break.
 
+## A yes holds whichever failures are real
+
+"It must keep what it has" let any failure, true or false, lower what a session must keep, and gave [three false yeses](bugs/may-stop-says-yes-beside-a-failure.md).
+
+| Option | Verdict |
+|---|---|
+| Ask with all the doubts, and with none | Not enough for routes. The harm may show only if some of them are real. It is what is done for rates |
+| Say no while any session is short of routes | Two dark carriers would then hold up the upgrade of every relay, though most are nothing to the five banks that they cut off |
+| Ask the gateway's own search whether it would refuse | It finds a refusal, but not a route that a false report hides. It now only chooses between `refused` and `unprotected` |
+| Prove that the stop costs no route under any subset of the failures | Chosen |
+
+The proof compares the best case before the stop with the worst after it, and splits on a failure only while they differ. It gives up, with a no, after 256 cases. Only sessions that are short of routes need it, and again only for a relay that the last proof rests on.
+The price is some noes that a refusal would not have followed: a session that is degraded at one bank now keeps z+1 relays at the other.
+
 ## Evidence from after the question
 
 The first version judged by the latest reports, and said yes for 1.4 to 6.0 s after a needed relay had died or paused (three trials, idle mesh).

@@ -106,8 +106,9 @@ std::vector<planner::Trouble> troubles_to_outlast(const Overview& overview) {
         recent.by_sender[bank].closed_links.insert(*link);
     }
   }
-  if (recent == present) return {present};
-  return {recent, present};
+  std::vector<planner::Trouble> troubles{recent, present, {{present.down()}}};
+  troubles.erase(std::unique(troubles.begin(), troubles.end()), troubles.end());
+  return troubles;
 }
 
 Result<std::string> may_stop_json(const network::Map& map, const Tier& tier, std::span<const planner::Trouble> troubles,

@@ -21,8 +21,8 @@ Result<StopQuestion> read_stop_question(std::string_view body, const Overview& o
 /// Why the overview is too old or too thin to judge a stop by. Empty if it is not.
 std::string why_not_known(const Overview& overview);
 
-/// What a yes must hold for. The last is what fails now. Before it comes the same with the links that have failed
-/// lately, if there are any. Neither implies the other, since a failure lowers what a session must keep.
+/// What a yes must hold for: what has failed lately, what fails now, and only the relays that are down. None implies
+/// another, since a failure lowers the rate that a session must keep.
 std::vector<planner::Trouble> troubles_to_outlast(const Overview& overview);
 
 /// It may take seconds, on any thread. The `unheard` relays may have just failed, so no yes counts on them. If the

@@ -60,6 +60,7 @@ class Assessor {
     std::erase_if(health_.failing_links,
                   [&](const auto& link) { return is_absent(link.first.first) || is_absent(link.first.second); });
     for (auto& [relay, accused] : accused_) {
+      if (!has_a_case(relay, accused)) continue;
       (accused.banks.size() >= kLeastAccusers ? health_.suspects : health_.unconfirmed)[relay] = std::move(accused);
     }
     return std::move(health_);
@@ -150,6 +151,24 @@ class Assessor {
         age = std::min(age, link.age);
       }
     }
+  }
+
+  /// A bank cannot tell a relay that says its neighbours are down from one whose neighbours are. Here that is known.
+  /// So those outages are taken out of the evidence, and one more outage alone makes no case.
+  bool has_a_case(NodeId relay, Accused& accused) const {
+    if (health_.state(relay) == NodeState::kDown) return true;
+    const auto is_outage = [](LinkFault fault) { return fault == LinkFault::kDown || fault == LinkFault::kSilent; };
+    const size_t explained = std::erase_if(accused.evidence, [&](const auto& entry) {
+      const auto& [from, to, fault] = entry.first;
+      return is_outage(fault) && health_.state(from == relay ? to : from) == NodeState::kDown;
+    });
+    std::set<NodeId> neighbours;
+    for (const auto& [link, age] : accused.evidence) {
+      const auto& [from, to, fault] = link;
+      if (!is_outage(fault)) return true;
+      neighbours.insert(from == relay ? to : from);
+    }
+    return explained == 0 || neighbours.size() > 1;
   }
 
   [[nodiscard]] NodeState state_of(NodeId id) const {

@@ -117,8 +117,13 @@ std::string session_json(const Overview& overview, const SessionView& view) {
   json::object page = session_row(overview, view);
   if (view.session == nullptr) return json::serialize(page);
   page["declared_mbps"] = view.session->mbps;
-  if (overview.slack != nullptr)
-    page["spare_failures"] = overview.slack->spare_failures[view.session - network.sessions().data()];
+  if (overview.slack != nullptr) {
+    // The count sees only the narrowest cut, and pools the failures of a group's members. The sender knows better.
+    int64_t spare = overview.slack->spare_failures[view.session - network.sessions().data()];
+    if (view.condition == SessionCondition::kInfeasible) spare = std::min<int64_t>(spare, -1);
+    if (view.condition == SessionCondition::kProtected) spare = std::max<int64_t>(spare, 0);
+    page["spare_failures"] = spare;
+  }
   page["unit"] = name_of(view.session->unit);
   page["three_copies_per_gb"] = view.prices.three_copies.value_or(0);
   network::Session drawn = *view.session;

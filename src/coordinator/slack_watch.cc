@@ -14,6 +14,7 @@ planner::Trouble trouble_in(const network::Map& map, const MeshHealth& health) {
   for (size_t place = 0; place < network.nodes().size(); ++place) {
     const auto id = static_cast<NodeId>(place);
     if (network.is_relay(id) && is_out(id)) trouble.shared.closed_relays.insert(id);
+    if (health.suspects.contains(id) && health.state(id) < NodeState::kStarting) trouble.suspects.insert(id);
   }
   for (const auto& [relay, accused] : health.unconfirmed) {
     if (!is_out(relay)) trouble.by_sender[*accused.banks.begin()].closed_relays.insert(relay);

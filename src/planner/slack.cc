@@ -22,6 +22,12 @@ size_t working_units(const network::Network& network, const network::Session& se
 
 }  // namespace
 
+std::set<NodeId> Trouble::down() const {
+  std::set<NodeId> relays = shared.closed_relays;
+  for (const NodeId relay : suspects) relays.erase(relay);
+  return relays;
+}
+
 Conditions Trouble::for_sender(NodeId sender) const {
   Conditions closed{shared.closed_relays, shared.closed_links};
   if (const auto own = by_sender.find(sender); own != by_sender.end()) {

@@ -8,7 +8,11 @@ namespace relaymesh::planner {
 struct Trouble {
   Conditions shared;
   std::map<NodeId, Conditions> by_sender;
+  /// Those of the shared relays that run, and are closed on the banks' word.
+  std::set<NodeId> suspects;
 
+  /// The other shared relays.
+  [[nodiscard]] std::set<NodeId> down() const;
   /// The closures of both kinds.
   [[nodiscard]] Conditions for_sender(NodeId sender) const;
   bool operator==(const Trouble&) const = default;

@@ -3,6 +3,8 @@
 #include <utility>
 
 #include "planner/sharing/turns.h"
+#include "planner/shortfall.h"
+#include "planner/stop_proof.h"
 
 namespace relaymesh::planner {
 namespace {
@@ -24,6 +26,7 @@ StopPlanner::StopPlanner(const network::Network& network, const Conditions& by_m
       threads_(threads > 0 ? threads : usable_processors()),
       whole_(network, by_map),
       working_(network, joined(by_map, trouble.shared)),
+      down_(trouble.down()),
       reservations_(network, network.sessions().size()) {
   working_.hurry();
   std::vector<size_t> broken;
@@ -88,6 +91,7 @@ std::vector<size_t> StopPlanner::replan(std::vector<size_t> sessions) {
 void StopPlanner::settle_for_less(size_t session) {
   network::Session& terms = carried_[session].session;
   Connectivity left = count(session, closed_for(session), terms.z + 1);
+  if (left.units <= terms.z) carried_[session].relied_on.emplace();
   if (left.units == 0) return hold(session, {});
   terms.z = left.units - 1;
   std::vector<Stripe> copies;
@@ -96,6 +100,20 @@ void StopPlanner::settle_for_less(size_t session) {
   const PacedPlan paced = fastest_stripes(working_, terms, room_for(session), plan_of_stripes(1, std::move(copies)));
   terms.mbps = paced.mbps;
   hold(session, load_of(network_, terms, paced.plan));
+}
+
+std::optional<std::set<NodeId>> StopPlanner::prove(size_t session) const {
+  const network::Session& terms = network_.sessions()[session];
+  std::set<NodeId> running = stopped_;
+  std::erase_if(running, [&](NodeId relay) { return down_.contains(relay); });
+  if (running.empty()) return std::set<NodeId>{};
+  return prove_harmless(*SessionGraph(whole_, terms.policy), terms, failed_.at(terms.from), running);
+}
+
+Harm::Kind StopPlanner::harm_to_routes(size_t session, size_t routes_left) const {
+  return routes_left == 0 || is_refused(whole_, network_.sessions()[session], closed_for(session))
+             ? Harm::Kind::kRefused
+             : Harm::Kind::kUnprotected;
 }
 
 std::vector<Harm> StopPlanner::try_stop(std::span<const NodeId> relays) {
@@ -108,16 +126,26 @@ std::vector<Harm> StopPlanner::try_stop(std::span<const NodeId> relays) {
     touched.push_back(at);
     loads.push_back(carried_[at].load);
   }
-  const std::vector<size_t> failed = replan(touched);
-  if (failed.empty()) return {};
+  std::set<size_t> unproved;
+  std::map<size_t, std::set<NodeId>> proofs;
+  for (size_t at = 0; at < carried_.size(); ++at) {
+    const std::optional<std::set<NodeId>>& relied_on = carried_[at].relied_on;
+    const auto matters = [&](NodeId relay) { return relied_on->empty() || relied_on->contains(relay); };
+    if (!relied_on || std::ranges::none_of(relays, matters)) continue;
+    std::optional<std::set<NodeId>> proof = prove(at);
+    proof ? void(proofs[at] = std::move(*proof)) : void(unproved.insert(at));
+  }
+  std::set<size_t> failed = unproved;
+  for (const size_t at : replan(touched)) failed.insert(at);
+  if (failed.empty()) {
+    for (auto& [at, proof] : proofs) carried_[at].relied_on = std::move(proof);
+    return {};
+  }
   std::vector<Harm> harms;
   for (const size_t at : failed) {
-    const uint32_t z = network_.sessions()[at].z;
-    const size_t left = count(at, closed_for(at), z + 1).units;
-    Harm& harm = harms.emplace_back(Harm{Harm::Kind::kSlowed, at});
-    if (left > carried_[at].session.z) continue;
-    const bool is_refused = spare_failures(z, count(at, {}, 2 * size_t{z} + 1).units, left) < 0;
-    harm.kind = is_refused ? Harm::Kind::kRefused : Harm::Kind::kUnprotected;
+    const size_t left = count(at, closed_for(at), network_.sessions()[at].z + 1).units;
+    const bool keeps_its_routes = left > carried_[at].session.z && !unproved.contains(at);
+    harms.push_back({keeps_its_routes ? Harm::Kind::kSlowed : harm_to_routes(at, left), at});
   }
   stopped_ = before;
   for (size_t turn = 0; turn < touched.size(); ++turn) hold(touched[turn], std::move(loads[turn]));
@@ -129,7 +157,7 @@ std::vector<Harm> StopPlanner::try_stop(std::span<const NodeId> relays) {
 bool StopPlanner::strands_a_bank(NodeId relay) const {
   std::vector<NodeId> unasked = network_.neighbours(relay);
   for (size_t at = 0; at < carried_.size(); ++at) {
-    const auto& [session, load] = carried_[at];
+    const auto& [session, load, relied_on] = carried_[at];
     if (!load.contains(relay) || std::erase(unasked, session.from) == 0) continue;
     Conditions closed = closed_for(at);
     closed.closed_relays.insert(relay);

@@ -21,7 +21,7 @@ inline constexpr std::array<std::string_view, 3> kHarmNames{"refused", "unprotec
 
 /// Decides which relays may stop together. It keeps stripes for every session that avoid all that has failed or
 /// stops, and that fit side by side, so each yes rests on a plan. A session that is already short of routes or of rate
-/// must keep what it has. The network outlives it.
+/// must keep what it has, and the routes that it would have without any of the failures. The network outlives it.
 class StopPlanner {
  public:
   StopPlanner(const network::Network& network, const Conditions& by_map, const Allocation& allocation,
@@ -42,6 +42,8 @@ class StopPlanner {
   struct Carried {
     network::Session session;  ///< With the z and the rate that it must keep.
     Load load;                 ///< Empty if it has no route to lose.
+    /// Only if it is short of routes: the relays on which the stops so far are proved harmless. Empty before that.
+    std::optional<std::set<NodeId>> relied_on;
   };
 
   [[nodiscard]] Conditions closed_for(size_t session) const;
@@ -52,12 +54,15 @@ class StopPlanner {
   /// Returns those for which it finds no stripes. They keep their old loads.
   std::vector<size_t> replan(std::vector<size_t> sessions);
   void settle_for_less(size_t session);
+  [[nodiscard]] std::optional<std::set<NodeId>> prove(size_t session) const;
+  [[nodiscard]] Harm::Kind harm_to_routes(size_t session, size_t routes_left) const;
 
   const network::Network& network_;
   size_t threads_;
   PricedGraph whole_;
   PricedGraph working_;
   std::map<NodeId, Conditions> failed_;  ///< By sender.
+  std::set<NodeId> down_;
   std::set<NodeId> stopped_;
   Reservations reservations_;
   std::vector<Carried> carried_;

@@ -4,7 +4,6 @@ import os
 
 from channel import Channel
 from fixture import Workload
-from known_bug import known_bug
 from member_group import Group
 from plain_mesh import CaseTest, Mesh
 from waiting import awaited, within
@@ -34,7 +33,6 @@ def allowed(mesh: Mesh, *words: object) -> bool:
 
 
 class MayStopYesTest(CaseTest):
-    @known_bug("the session is refused after a yes")
     def test_a_degraded_session_takes_batches_after_a_stop_that_was_allowed(self) -> None:
         """Bank a has three relays. Bank b has two, of which one is dead."""
         near, far = ("r1", "r2", "r3"), ("r4", "r5")
@@ -50,7 +48,6 @@ class MayStopYesTest(CaseTest):
             self.assertFalse(within(25, lambda: to_b.put(os.urandom(8).hex()).status == 422),
                              "the session is refused after a yes")
 
-    @known_bug("more than one of its three relays may stop")
     def test_a_group_keeps_its_relays_though_one_member_has_lost_its_line(self) -> None:
         """Its shards have moved, and the session is protected."""
         mesh = self.mesh()
@@ -82,14 +79,12 @@ class DarkCarrierTest(CaseTest):
             mesh[relay].kill()
         return mesh, channels
 
-    @known_bug("r1 may stop")
     def test_a_needed_relay_must_wait_though_its_neighbours_are_dead(self) -> None:
         mesh, channels = self.darken("ab", "ac")
         awaited(lambda: keep_busy(*channels) and "r3" in mesh.coordinator.api.request(
             "GET", "/v1/overview").json()["nodes"]["down"], "the coordinator missed r3")
         self.assertFalse(within(SETTLING_S, lambda: keep_busy(*channels) and allowed(mesh, "r1")), "r1 may stop")
 
-    @known_bug("r1 is a suspect")
     def test_a_sound_relay_is_no_suspect_though_its_neighbours_are_dead(self) -> None:
         mesh, channels = self.darken("ab", "ac", "bc")
 

@@ -470,6 +470,30 @@ TEST_F(OverviewTest, MergesAccusationsAndDoesNotCountSlowLinksAsFailing) {
   EXPECT_EQ(seen.suspects.at(kOak).evidence.size(), 1);
 }
 
+TEST_F(OverviewTest, ARelayIsNoSuspectForItsLinksToNodesThatAreDown) {
+  make_a_line();
+  health.suspects = {{kElm, {{kElm, kOak, LinkFault::kDown}, {kElm, kFir, LinkFault::kDown}}}};
+  run(2s);
+  ASSERT_TRUE(look().health.suspects.contains(kElm));
+  links = {{kOak, false}, {kFir, false}};
+  run(1min);
+  report(kElm, {.links = {{kOak, false}, {kFir, false}}});
+  ASSERT_EQ(look().health.state(kOak), NodeState::kDown);
+  EXPECT_THAT(look().health.suspects, IsEmpty());
+}
+
+TEST_F(OverviewTest, TheSlackOnASessionsPageAgreesWithItsState) {
+  for (const auto& [state, counted, shown] :
+       {std::tuple(SessionState::kInfeasible, 0, -1), std::tuple(SessionState::kProtected, -2, 0)}) {
+    session.state = state;
+    run(2s);
+    const planner::Slack slack{std::vector<int64_t>(current.network.sessions().size(), counted)};
+    Overview overview = look();
+    overview.slack = &slack;
+    EXPECT_EQ(boost::json::parse(session_json(overview, overview.sessions.at(0))).at("spare_failures"), shown);
+  }
+}
+
 TEST_F(OverviewTest, NeitherOneBankNorAnyRelayNamesASuspect) {
   const protocol::HealthReport blame{{}, {{kOak, {{kOak, kWest, LinkFault::kCorrupt}}}, {kOak, {}}}};
   for (const NodeId node : {kEast, kElm, kFir}) report(node, {.health = blame});

@@ -71,12 +71,31 @@ struct TroubledMap {
     closed.closed_relays.insert(stopped.begin(), stopped.end());
     return plain_max_flow(network, network.sessions()[session], closed);
   }
+  /// Whether the stop costs the session a route that it needs, for some choice of which failures are real.
+  [[nodiscard]] bool may_lose_a_route(size_t at, const std::vector<NodeId>& stopped) const {
+    const Session& session = network.sessions()[at];
+    const Conditions all = trouble.for_sender(session.from);
+    for (uint32_t choice = 0; choice < 1U << (all.closed_relays.size() + all.closed_links.size()); ++choice) {
+      Conditions real = all;
+      uint32_t bits = choice;
+      const auto is_left_out = [&](auto) { return std::exchange(bits, bits / 2) % 2 == 0; };
+      std::erase_if(real.closed_relays, is_left_out);
+      std::erase_if(real.closed_links, is_left_out);
+      const int needed = std::min(static_cast<int>(session.z) + 1, plain_max_flow(network, session, real));
+      // One that is down has stopped already.
+      for (const NodeId relay : stopped) {
+        if (!trouble.shared.closed_relays.contains(relay)) real.closed_relays.insert(relay);
+      }
+      if (plain_max_flow(network, session, real) < needed) return true;
+    }
+    return false;
+  }
   [[nodiscard]] std::set<size_t> harmed_by(const std::vector<NodeId>& stopped) const {
     std::set<size_t> harmed;
     for (size_t at = 0; at < network.sessions().size(); ++at) {
       const int needed = static_cast<int>(network.sessions()[at].z) + 1;
-      if (plain_max_flow(network, network.sessions()[at], {}) >= needed &&
-          flow(at, stopped) < std::min(needed, flow(at)))
+      if (flow(at, stopped) < needed && plain_max_flow(network, network.sessions()[at], {}) >= needed &&
+          may_lose_a_route(at, stopped))
         harmed.insert(at);
     }
     return harmed;
@@ -121,6 +140,34 @@ TEST(StopPlanner, ChoosesAWaveThatHarmsNoneAndThatNoRelayCouldJoin) {
       ASSERT_FALSE(map.harmed_by(more).empty()) << seed;
     }
   }
+}
+
+TEST(StopPlanner, TurnsNoNoIntoAYesForMoreDoubt) {
+  for (uint64_t seed = 400; seed < 600; ++seed) {
+    TroubledMap map(seed);
+    const std::vector stopped{map.any_relay(), map.any_relay()};
+    bool was_no = false;
+    for (int doubts = 0; doubts < 8; ++doubts) {
+      const bool is_no = !StopPlanner(map.network, {}, map.allocation, map.trouble, 1).try_stop(stopped).empty();
+      ASSERT_GE(is_no, was_no) << seed;
+      was_no = is_no;
+      const NodeId relay = map.any_relay();
+      if (map.trouble.shared.closed_relays.insert(relay).second) map.trouble.suspects.insert(relay);
+      map.trouble.shared.closed_links.insert(static_cast<LinkId>(map.random.next() % map.network.links().size()));
+    }
+  }
+}
+
+TEST(StopPlanner, LetsNoWaveBreakAnotherCutOfADegradedSession) {
+  std::vector<NamedLink> links{{"ash-1>bank-b"}, {"ash-2>bank-b"}};
+  for (const std::string near : {"oak-1", "oak-2", "oak-3"})
+    links.insert(links.end(), {{"bank-a>" + near}, {near + ">ash-1"}, {near + ">ash-2"}});
+  const Network bare = network_of(links);
+  const Network network = with_sessions(bare, {{id_of(bare, "bank-a"), id_of(bare, "bank-b"), 1, 1}});
+  const Trouble trouble{{{id_of(bare, "ash-2")}}};
+  StopPlanner stops(network, {}, allocate(network, {.recoding = false}), trouble, 1);
+  EXPECT_THAT(stops.try_stop(std::array{id_of(bare, "oak-2")}), IsEmpty());
+  EXPECT_THAT(stops.try_stop(std::array{id_of(bare, "oak-3")}), ElementsAre(FieldsAre(Harm::Kind::kRefused, 0)));
 }
 
 TEST(SlackFinder, FollowsAPlainMaxFlowAsFailuresComeAndGo) {

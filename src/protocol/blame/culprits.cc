@@ -1,6 +1,7 @@
 #include "protocol/blame/culprits.h"
 
 #include <algorithm>
+#include <boost/range/algorithm_ext/erase.hpp>
 
 namespace relaymesh::protocol {
 namespace {
@@ -135,8 +136,16 @@ std::set<NodeId> Suspects::named(const network::Map& map, const LinkRecords& rec
     const Duration lasted = (record.is_reported() ? now : record.failed()) - since;
     return is_closed(link, record) && lasted >= (may_be_slow ? kLongestBacklog : kNameAfter);
   };
-  std::set<NodeId> relays =
-      credibly_accused(charges(map, records, has_lasted), troubled_neighbours(map, records, is_closed), z, unit_of_);
+  std::map<NodeId, Charge> lasting = charges(map, records, has_lasted);
+  // A relay that more than z neighbours do not hear has failed, and that explains its links to those that answer.
+  const std::map<NodeId, Charge> present = charges(map, records, is_closed);
+  for (auto& [relay, charge] : lasting) {
+    boost::remove_erase_if(charge.accusers, [&, &unanswered = charge.unanswered](NodeId accuser) {
+      const auto own = present.find(accuser);
+      return !unanswered.contains(accuser) && own != present.end() && own->second.unanswered.size() > z;
+    });
+  }
+  std::set<NodeId> relays = credibly_accused(lasting, troubled_neighbours(map, records, is_closed), z, unit_of_);
   const Neighbours wronged =
       troubled_neighbours(map, records, [](LinkEnds, const LinkRecord& record) { return record.is_proved_wrong(); });
   for (const auto& [relay, when] : implicated_) {

@@ -1,24 +1,12 @@
 #pragma once
 
-#include "planner/priced_graph.h"
+#include "planner/shortfall.h"
 #include "protocol/blame/link_record.h"
 
 namespace relaymesh::protocol {
 
-/// How failures break a session's cut condition.
-struct Shortfall {
-  /// Those that the break needs, and no others.
-  planner::Conditions failures;
-  /// Whether it takes more than z relays, or carriers, to explain them.
-  bool exceeds_surplus = false;
-  /// How many disjoint routes are left, if the cut condition is broken.
-  size_t routes_left = 0;
-};
-
-/// For a session whose map meets the cut condition. A relay that drains, and has a link among `failures` or `known`,
-/// has stopped. That is no failure, unless the session cannot do without it.
-Shortfall find_shortfall(const planner::PricedGraph& whole, const network::Session& session,
-                         const planner::Conditions& failures, const planner::Conditions& known = {});
+using planner::find_shortfall;
+using planner::Shortfall;
 
 planner::Conditions closures_of(const network::Network& network, const Findings& findings);
 
