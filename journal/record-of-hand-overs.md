@@ -47,3 +47,22 @@ After a kill the markers are exact, and one file is in doubt at most. After lost
 | The inode number of the file system's entry in sysfs | Chosen. The entry is made when the kernel first mounts the volume, and is the same in every namespace |
 
 sshfs cannot sync a folder. A loss of power at its server, under a client that reconnects, is therefore unseen, and was not tried.
+
+## The random test
+
+`tests/api/hand_over_ordeal_test.py` runs real collectors through 60 seeded turns of kills, power cuts, clean-ups, restores, late mounts, standbys, lost disks and an ended session.
+Its checker is the bank's own record of imports. Eight causes were put back, one at a time, in a patched build. The first four were tried on an earlier form of the test, with 40 turns.
+
+| Cause | Seeds that caught it |
+|---|---|
+| Collection passes the staged batches | 4 of 4 |
+| A late mount keeps the lease | 2 of 4 |
+| The hot folders collect what is awaited | 2 of 4 |
+| A power loss is taken for a kill | 2 of 4 |
+| A staged file that is gone was handed over | 5 of 5 |
+| A file that leaves the folder ends its doubt | 5 of 5 |
+| A twin counts as printed | 3 of 5 |
+| The lease claims only the unread files | 2 of 5 |
+
+That earlier form missed the last four in all of four seeds. They need a fault straight after a kill, or an idle collector after a lost disk, so the test now favours those.
+It has no lost write, failed rename or new mount of a volume. `bank_test` has those.

@@ -9,6 +9,9 @@ class Btrfs {
   Btrfs(const Btrfs&) = delete;
   Btrfs& operator=(const Btrfs&) = delete;
   ~Btrfs();
+
+  /// Whether a whole file system has been synced since this began, which empties btrfs's log.
+  static bool has_committed();
 };
 
 }  // namespace relaymesh::bank

@@ -336,6 +336,17 @@ TEST_F(FilesInDoubt, OnBtrfsAHalfStoredMoveDoublesNoFileThatTheImporterTakesFirs
   EXPECT_EQ(gateway_.collected, 2);
 }
 
+TEST_F(FilesInDoubt, OnBtrfsTheLogIsEmptiedBeforeAFileComesIntoTheInbox) {
+  const Btrfs btrfs;
+  use_hot_folders(Collected::kOnceDone);
+  PowerCuts cuts(scratch_.path(), [this]() -> uint64_t {
+    EXPECT_TRUE(Btrfs::has_committed() || names_in(inbox_.view).empty());
+    return 0;
+  });
+  ASSERT_EQ(run(), "");
+  EXPECT_EQ(contents_of(inbox_.view).size(), 3);
+}
+
 TEST_F(FilesInDoubt, OnBtrfsAFileThatStillHasBothNamesIsNotInDoubt) {
   const Btrfs btrfs;
   use_hot_folders(Collected::kOnceDone);

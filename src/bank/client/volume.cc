@@ -7,6 +7,7 @@
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
+#include <unistd.h>
 
 #include <fstream>
 
@@ -57,6 +58,11 @@ std::vector<fs::path> sysfs_entries(const fs::path& folder, const struct statx& 
 }  // namespace
 
 bool is_on_btrfs(const fs::path& path) { return is_of_type(path, BTRFS_SUPER_MAGIC); }
+
+Status sync_volume(const fs::path& folder) {
+  const Descriptor opened(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return opened.valid() && ::syncfs(opened.get()) == 0 ? Status() : cannot("sync", folder);
+}
 
 std::string mounting_of(const fs::path& folder) {
   struct statx status {};

@@ -215,7 +215,11 @@ Status Staging::show(const SeqSet& due, std::vector<fs::path>& shown, SeqSet& un
   const StopGuard guard;
   RM_TRY(rename_note(inbox_.own / kRestingNote, note));
   // Elsewhere it need only be stored before the first announcement, and is.
-  if (is_on_btrfs(inbox_.own)) RM_TRY(sync_folder(inbox_.own));
+  if (is_on_btrfs(inbox_.own)) {
+    RM_TRY(sync_folder(inbox_.own));
+    // Moves out of a folder that is in btrfs's log are logged too, and can leave a name that an importer has moved on.
+    if (!announce_) RM_TRY(sync_volume(inbox_.own));
+  }
   Status moved = show_each(files, note, shown, unmoved);
   const Status synced = sync_moves(inbox_.own, inbox_.view);
   const Status ended = synced && !is_absent(note) ? rename_note(note, inbox_.own / kRestingNote) : synced;

@@ -2,6 +2,8 @@
 
 #include <boost/json/object.hpp>
 #include <map>
+#include <memory>
+#include <optional>
 #include <set>
 
 #include "base/result.h"
