@@ -12,11 +12,12 @@ BATCH_BYTES = 220_000
 
 
 class StandbyTest(MeshTest):
-    def setUp(self) -> None:
+    def start_on_standby(self) -> None:
         network = parallel_paths(3, latency_ms=5)
         network.sessions = [("a", "b", 40, 1, "relay", "standby")]
         self.lab = self.start(network)
         self.to_b = Channel(self.lab.gateway("a"), "b")
+        awaited(lambda: self.cost() < 1.15, "the session used one route")
 
     def cost(self) -> float:
         """Of ten batches, as a share of the optimum, which is the two links through r1."""
@@ -29,24 +30,23 @@ class StandbyTest(MeshTest):
             time.sleep(0.1)
         return (dollars() - before) / (10 * BATCH_BYTES / 1e9) / (2 * 0.0101)
 
-    def await_standby(self) -> None:
-        awaited(lambda: self.cost() < 1.15, "the session used one route")
-
     @known_bug("it goes on accepting")
     def test_a_standby_session_is_refused_once_its_spare_routes_forge(self) -> None:
-        """It has one sound relay left, with z = 1."""
+        """It has one sound relay left, with z = 1. Any delay on its route has the others tested, hence the rounds."""
         def is_refused() -> bool:
             return self.to_b.put(os.urandom(8).hex(), os.urandom(2000), wait=2).status == 422
 
-        self.await_standby()
-        for relay in ("r2", "r3"):
-            self.lab.fault("misbehave", relay, "forge")
-        self.assertTrue(within(15, is_refused, 0.25), "it goes on accepting")
+        for _ in range(6):
+            self.start_on_standby()
+            for relay in ("r2", "r3"):
+                self.lab.fault("misbehave", relay, "forge")
+            self.assertTrue(within(15, is_refused, 0.25), "it goes on accepting")
+            self.doCleanups()
 
     @known_bug("the bill is still high")
     def test_the_bill_of_a_standby_session_settles_soon_after_each_restart_of_its_relay(self) -> None:
         """Promise 5 allows 5 s. This allows 15."""
-        self.await_standby()
+        self.start_on_standby()
         for _ in range(3):
             self.lab.fault("kill", "r1")
             self.to_b.deliver(os.urandom(8).hex())
