@@ -52,7 +52,9 @@ So the rate is about halved. The synchronous sends and the stamp's commit were n
 
 ## The long crossing
 
-`RELAYMESH_CROSSING="100000 48" RELAYMESH_MEMBERS=3 tests/java/crossing_test.py StrainedCrossingTest` has groups of three, a spare at each end, queues of 8 and 2 MB, and `failover:` URLs with unsafe options. Its 48 faults are kills of bridges, members and brokers, orderly restarts and resets, beside six pauses. All 100,000 messages crossed once and in order, in 234 s.
+`RELAYMESH_CROSSING="100000 48" RELAYMESH_MEMBERS=3 tests/java/crossing_test.py StrainedCrossingTest` has groups of three, a spare at each end, queues of 8 and 2 MB, and `failover:` URLs with unsafe options. Its 48 faults are kills of bridges, members and brokers, orderly restarts and resets, beside six pauses. All 100,000 messages crossed once and in order, in 234 s on gateways of 0.7.0, and in 299 s on the new ones beside other tests.
+
+The short form also passed with `allConsumersExclusiveByDefault`, `strictOrderDispatch`, `optimizedDispatch` and no advisories, and with `lazyDispatch`, `prioritizedMessages`, `persistJMSRedelivered`, no cache and no flow control. So did a backlog for a full queue that is kept in memory, and a change from the bridges of 0.7.0 to these and back, with kills.
 
 ## What is left
 
