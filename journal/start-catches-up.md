@@ -60,6 +60,8 @@ A correction could only say "in doubt". It may now say any outcome for a batch t
 Our first build withheld in a fork too, and the simulator's seed 84000023 stalled. A disk that is older than the sender's names can get no agreement, and its fork ends only when the bank collects its batches again.
 So a batch that a forked sender knows to be collected is shown. It is `awaited`, so no poll or collector takes it for new.
 
+It also refused a reader that asked just after the sending bank had its receipt, since the agreement was still on its way. Such a request now waits for it, up to 2 s from when the sender was last heard.
+
 ## What it costs
 
 - A restart during a peer's outage stops that peer's collector until `files take-over`. So does an inbox's very first claim in an outage.

@@ -124,6 +124,8 @@ class GatewayCustody : public Custody {
   }
 
   void prefetch(const ChannelId& peer, const Lookup& lookup, Task then) override {
+    if (lookup.received && (lookup.count > 0 || !lookup.ids.empty()) && inboxes_.contains(peer))
+      then = [&inbox = inboxes_.at(peer), then = std::move(then)] { inbox.await_agreement(then); };
     std::vector<Stretch> stretches;
     const auto locate = [&](const History& history) {
       for (const std::string& id : lookup.ids) history.locate(id, stretches);

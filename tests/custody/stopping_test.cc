@@ -310,6 +310,20 @@ TEST_F(UnheardOutcome, ThatTheSenderHasForgottenCanBeCollectedAgainToEndTheFork)
   EXPECT_THAT(put("later"), HasReceipt(5));
 }
 
+TEST_F(UnheardOutcome, ThatTheSenderHasJustHeardIsWaitedForAndNotRefused) {
+  channel.reset();
+  put("pay", 0s).value();
+  deliver_unheard(2);
+  restart(beta);
+  connect(0s);
+  ASSERT_TRUE(time.run_until([&] { return alpha->outbox_stats(to_beta).receipted_seq == 2; }, 1s));
+  const auto proof = await<Receipt>([&](auto reply) {
+    beta->prefetch(from_alpha, {.received = true, .after = 1, .count = 1},
+                   [&, reply] { reply(beta->proof(from_alpha, 2)); });
+  });
+  EXPECT_TRUE(proof);
+}
+
 TEST_F(UnheardOutcome, IsShownOnTheStaffsWord) {
   channel.reset();
   put("pay", 0s).value();

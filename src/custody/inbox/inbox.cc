@@ -11,6 +11,8 @@ using Code = Refusal::Code;
 /// the session's last, so that a bank that collects after every batch is hardly slowed.
 constexpr int kPartOfGapToWait = 16;
 constexpr Duration kMostCollectionPatience = 100ms;
+/// From when the sender was last heard. An agreement takes a round trip and a sync.
+constexpr Duration kLongestAgreement = 2s;
 
 /// Adds the book's batches in (after, through], for as long as the page has room.
 Read<void> fill_page(const Book& book, uint64_t after, uint64_t through, std::vector<BatchInfo>& page) {
@@ -32,6 +34,7 @@ Inbox::Inbox(StoreContext& context, InboxBook& book, Task on_stored)
     : context_(context),
       book_(book),
       readers_(context.runtime),
+      awaiting_agreement_(context.runtime),
       receiver_(context, book, [this] { on_change(); }),
       collected_at_(context.runtime.now()),
       on_stored_(std::move(on_stored)),
@@ -40,6 +43,14 @@ Inbox::Inbox(StoreContext& context, InboxBook& book, Task on_stored)
 void Inbox::on_change() {
   wake();
   announce();
+  awaiting_agreement_.wake(0, receiver_.showable());
+}
+
+void Inbox::await_agreement(Task task) {
+  if (receiver_.showable() == receiver_.durable() || !receiver_.has_link()) return task();
+  const Deadline deadline(receiver_.heard_at() + kLongestAgreement);
+  if (!awaiting_agreement_.may_wait(deadline)) return task();
+  awaiting_agreement_.add(receiver_.durable(), deadline, std::move(task));
 }
 
 void Inbox::tick() {

@@ -25,6 +25,10 @@ class Inbox {
   Outcome<void> check_read(const Cursor& read);
   void collect(uint64_t through, Reply<void> reply);
 
+  /// Runs the task once all that is here may be shown, or at once unless the sender seems about to agree to that. So a
+  /// reader that asks just after the sending bank has an outcome is not refused.
+  void await_agreement(Task task);
+
   /// Makes every waiting reader look again.
   void wake() { readers_.wake(); }
   void tick();
@@ -42,6 +46,8 @@ class Inbox {
   StoreContext& context_;
   InboxBook& book_;
   Waiters readers_;
+  /// By the last batch that they wait for.
+  Waiters awaiting_agreement_;
   Receiver receiver_;
   CollectorLease lease_{context_, book_, receiver_};
   Instant collected_at_;

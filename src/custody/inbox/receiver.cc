@@ -500,7 +500,7 @@ InboxStats Receiver::stats() const {
   stats.forked = forked();
   stats.full = full();
   stats.last_seq = durable_;
-  stats.heard_at = std::max(last_data_at_, stats_.heard_at);
+  stats.heard_at = heard_at();
   stats.collected_seq = synced_collection();
   stats.awaited_seq = std::max(awaited(), missed_collection().value_or(0));
   stats.stored_bytes = book_.bytes().used();

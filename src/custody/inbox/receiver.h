@@ -64,6 +64,7 @@ class Receiver : public protocol::StreamSink {
   /// The sender's last in this run. Its turn is kept up to date.
   [[nodiscard]] const std::optional<Position>& position() const { return position_; }
   [[nodiscard]] bool has_link() const { return link_ != nullptr; }
+  [[nodiscard]] Instant heard_at() const { return std::max(last_data_at_, stats_.heard_at); }
   [[nodiscard]] const Notary& notary() const { return notary_; }
   [[nodiscard]] InboxStats stats() const;
 
