@@ -66,3 +66,15 @@ Its checker is the bank's own record of imports. Eight causes were put back, one
 
 That earlier form missed the last four in all of four seeds. They need a fault straight after a kill, or an idle collector after a lost disk, so the test now favours those.
 It has no lost write, failed rename or new mount of a volume. `bank_test` has those.
+The true code passed seeds 1 to 50.
+
+## Measured
+
+`receive` of a backlog of 10,000 files of about 12 bytes into a pipe, on ext4 and four cores of a machine at a load of 160. The two programs took turns at one gateway.
+
+| | 0.7.0 | With the record |
+|---|---|---|
+| Seconds | 2.93, 3.25, 3.37 | 3.87, 3.88, 4.71 |
+| CPU-seconds | 1.40, 1.42, 1.56 | 1.80, 1.77, 2.10 |
+
+So it takes 20 to 40% longer. Each file costs one more rename and `lstat`, each group one more save and more listings, and 128 files share a sync where 1,000 did. These were not timed apart, and nor were the hot folders.
