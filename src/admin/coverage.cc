@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/icl/split_interval_set.hpp>
 
 namespace relaymesh::admin {
 namespace {
@@ -17,19 +18,62 @@ TimeSpan time_counted(const Mark& mark) {
   return TimeSpan(page.counted_from, page.counted_until) & whole_day(mark.day);
 }
 
-bool is_of_member(const Mark& mark, uint32_t member) { return member == 0 || mark.place.member == member; }
+/// The pages of one member, or all of a bank's. It may post a thousand a day, so no question reads them all.
+struct Track {
+  std::multimap<WallTime, const Mark*> by_start;
+  std::map<node::Day, std::vector<const Mark*>> by_day;
+  std::set<WallTime> runs;
+  /// When each first page of a series began, and when each closed page ended.
+  std::set<WallTime> first_starts;
+  std::set<WallTime> stops;
+  WallTime first_end = WallTime::max();
+  /// For each page that follows a restart, when it began, and when the one before it ended.
+  std::multimap<WallTime, WallTime> restarts;
+  TimeSpans covered;
+  TimeSpans uncovered;
+
+  void add(const Mark& mark) {
+    const node::PagePlace& page = mark.place;
+    by_start.emplace(page.counted_from, &mark);
+    by_day[mark.day].push_back(&mark);
+    if (page.sequence != 0 && page.run_started != WallTime()) runs.insert(page.run_started);
+    if (page.sequence == 1) first_starts.insert(page.counted_from);
+    if (page.end == node::PageEnd::kClosed) stops.insert(page.counted_until);
+    first_end = std::min(first_end, page.counted_until);
+  }
+
+  [[nodiscard]] bool has_page_from(WallTime time, const Mark* besides = nullptr) const {
+    return std::any_of(by_start.lower_bound(time), by_start.end(),
+                       [&](const auto& entry) { return entry.second != besides; });
+  }
+};
+
+/// Both ends are included.
+bool has_time_between(const std::set<WallTime>& times, WallTime first, WallTime last) {
+  const auto found = times.lower_bound(first);
+  return found != times.end() && *found <= last;
+}
 
 class CoverageCheck {
  public:
   CoverageCheck(const BankPages& bank, Period period, WallTime now)
       : bank_(bank), period_(period), now_(std::chrono::floor<std::chrono::seconds>(now)) {
     window_ = period.span() & TimeSpan(period.first, now_);
-    for (const Mark& mark : bank.marks) by_number_.emplace(std::pair(mark.place.series, mark.place.sequence), &mark);
+    for (const Mark& mark : bank.marks) {
+      const node::PagePlace& page = mark.place;
+      tracks_[0].add(mark);
+      if (page.member != 0) tracks_[page.member].add(mark);
+      if (period.has(mark.day)) in_period_[{page.series, page.sequence}].push_back(&mark);
+      ends_.emplace(page.series, page.sequence, page.counted_until);
+      if (page.lost_disk_ran_at != WallTime()) runs_after_a_loss_.emplace(page.series, page.run_started);
+    }
   }
 
   Coverage run() && {
     find_covered_time();
     find_due_time();
+    find_restarts();
+    doubted_[0] = bank_.spoilt & window_;
     for (const Mark& mark : bank_.marks) check_number(mark);
     check_sightings();
     for (const auto& [member, due] : due_) list_gaps(member, due);
@@ -37,22 +81,26 @@ class CoverageCheck {
   }
 
  private:
-  template <typename Test>
-  [[nodiscard]] bool any_page(uint32_t member, Test test) const {
-    return std::ranges::any_of(bank_.marks, [&](const Mark& mark) { return is_of_member(mark, member) && test(mark); });
-  }
-
-  [[nodiscard]] bool has_page_from(uint32_t member, WallTime time) const {
-    return any_page(member, [&](const Mark& mark) { return mark.place.counted_from >= time; });
+  [[nodiscard]] Track& track_of(uint32_t member) {
+    const auto [entry, is_new] = tracks_.try_emplace(member);
+    if (is_new) entry->second.uncovered = TimeSpans(window_);
+    return entry->second;
   }
 
   void find_covered_time() {
     for (const Mark& mark : bank_.marks) {
       const node::PagePlace& page = mark.place;
-      if (page.member != 0) covered_[page.member] += time_counted(mark);
+      if (page.member != 0) tracks_[page.member].covered += time_counted(mark);
       // A member that has yet to join its group cannot say who else runs.
-      if (!page.listed || !page.listed->empty()) covered_[0] += time_counted(mark);
+      if (!page.listed || !page.listed->empty()) tracks_[0].covered += time_counted(mark);
     }
+    // A crash loses a second's counts. Times are whole seconds, so the next run's page may seem to cover it.
+    for (const Mark& mark : bank_.marks) {
+      const node::PagePlace& page = mark.place;
+      if (page.sequence != 0 && page.end != node::PageEnd::kClosed && node::day_of(page.counted_from) == mark.day)
+        tracks_[page.member].covered -= TimeSpan(page.counted_until, page.counted_until + 1s);
+    }
+    for (auto& [member, track] : tracks_) track.uncovered = TimeSpans(window_) - track.covered;
   }
 
   /// The bank is due while it has a session, and each member while a page lists it.
@@ -71,10 +119,7 @@ class CoverageCheck {
         lacks_lists |= !page.listed && period_.has(mark.day);
       }
       // It may have gone on, since a gateway takes a map some time after that is signed.
-      const auto is_later = [&](const Mark& other) {
-        return &other != &mark && other.place.counted_from >= page.counted_until;
-      };
-      if (page.end == node::PageEnd::kOpen && !any_page(page.member, is_later))
+      if (page.end == node::PageEnd::kOpen && !track_of(page.member).has_page_from(page.counted_until, &mark))
         due_[page.member] += TimeSpan(page.counted_until, whole_day(mark.day).upper()) & whole_day(mark.day);
     }
     due_[0] += bank_.in_session;
@@ -84,22 +129,19 @@ class CoverageCheck {
     }
   }
 
-  /// A restored backup repeats numbers, so there may be several.
-  [[nodiscard]] auto pages_before(const node::PagePlace& page) const {
-    return by_number_.equal_range({page.series, page.sequence - 1});
-  }
-
   /// The page before this one must be in hand if it is of the period. So must one that a wrong clock dated outside it.
   void check_number(const Mark& mark) {
     const node::PagePlace& page = mark.place;
     if (page.sequence <= 1) return;
-    const auto [first, end] = pages_before(page);
-    if (std::any_of(first, end, [&](const auto& before) { return period_.has(before.second->day); })) return;
-    const auto is_earlier = [&](const Mark& other) {
-      return other.place.series == page.series && other.place.sequence + 1 < page.sequence && period_.has(other.day) &&
-             (other.day < mark.day || other.place.counted_from <= page.counted_from);
+    if (in_period_.contains({page.series, page.sequence - 1})) return;
+    const auto has_earlier = [&](const auto& number) {
+      return std::ranges::any_of(number.second, [&](const Mark* other) {
+        return other->day < mark.day || other->place.counted_from <= page.counted_from;
+      });
     };
-    const bool is_misdated = !period_.has(page.previous_day) && period_.has(mark.day) && any_page(0, is_earlier);
+    const bool is_misdated = !period_.has(page.previous_day) && period_.has(mark.day) &&
+                             std::any_of(in_period_.lower_bound({page.series, 0}),
+                                         in_period_.lower_bound({page.series, page.sequence - 1}), has_earlier);
     if (!is_misdated && !period_.has(page.previous_day)) return;
     const std::string day = node::to_text(page.previous_day);
     result_.lost_pages.push_back(
@@ -125,13 +167,23 @@ class CoverageCheck {
     return page.counted_from <= seen.time + slack && seen.time - std::max(slack, unsaved) <= page.counted_until;
   }
 
+  [[nodiscard]] static bool accounts_for(const Track& track, const Sighting& seen) {
+    if (seen.run_started && track.runs.contains(*seen.run_started)) return true;
+    return std::any_of(track.by_day.lower_bound(node::day_of(seen.time - kShortWhile)),
+                       track.by_day.upper_bound(node::day_of(seen.time + kShortWhile)), [&](const auto& day) {
+                         return std::ranges::any_of(day.second,
+                                                    [&](const Mark* mark) { return accounts_for(*mark, seen); });
+                       });
+  }
+
   void check_sightings() {
     std::map<std::pair<uint32_t, node::Day>, WallTime> last_unaccounted;
     for (const Sighting& seen : bank_.sightings) {
       if (!period_.has(node::day_of(seen.time))) continue;
       // Pages are posted in order, so a later one shows that this one is not on its way.
-      if (is_just_now(seen.time) && !has_page_from(seen.member, seen.time + 1s)) continue;
-      if (any_page(seen.member, [&](const Mark& mark) { return accounts_for(mark, seen); })) continue;
+      if (is_just_now(seen.time) && !track_of(seen.member).has_page_from(seen.time + 1s)) continue;
+      if (accounts_for(track_of(seen.member), seen)) continue;
+      if (seen.witness) result_.witnesses.insert(*seen.witness);
       WallTime& last = last_unaccounted[{seen.member, node::day_of(seen.time)}];
       last = std::max(last, seen.time);
       doubt(seen.member, seen.time);
@@ -145,15 +197,13 @@ class CoverageCheck {
   /// A gateway may go on under an old map, but it cannot begin before it is first due or has a page.
   [[nodiscard]] WallTime earliest_run(uint32_t member, WallTime known_to_run) {
     WallTime since = due_[member].empty() ? WallTime::max() : icl::lower(due_[member]);
-    for (const Mark& mark : bank_.marks) {
-      if (is_of_member(mark, member)) since = std::min(since, mark.place.counted_from);
-    }
+    if (const auto& starts = track_of(member).by_start; !starts.empty()) since = std::min(since, starts.begin()->first);
     return since <= known_to_run ? since : node::day_of(known_to_run);
   }
 
   /// A page of that time is missing. It may be of the whole gap that has the time, or else of the whole day.
   void doubt(uint32_t member, WallTime time) {
-    const TimeSpans uncovered = TimeSpans(window_) - covered_[member];
+    const TimeSpans& uncovered = track_of(member).uncovered;
     const auto gap = uncovered.find(time);
     const TimeSpan widest = gap != uncovered.end() ? *gap : whole_day(node::day_of(time));
     doubted_[member] += widest & window_ & TimeSpan(earliest_run(member, time), WallTime::max());
@@ -165,56 +215,62 @@ class CoverageCheck {
 
   /// Whether the gateway is known to have run from another disk, or another state of this one, just before the page.
   [[nodiscard]] bool follows_a_lost_run(const node::PagePlace& page) const {
-    return any_page(0, [&](const Mark& mark) {
-      const node::PagePlace& other = mark.place;
-      const bool is_same_series = other.series == page.series;
-      if (!is_same_series && other.member != page.member) return false;
-      // A peer's proof may come after the run's first page has closed.
-      if (is_same_series && other.lost_disk_ran_at != WallTime() && other.run_started == page.run_started) return true;
-      const bool began_between = page.previous_until <= other.counted_from && other.counted_from <= page.counted_from;
-      return began_between && &other != &page && (!is_same_series || other.sequence == page.sequence);
-    });
+    // A peer's proof may come after the run's first page has closed.
+    if (runs_after_a_loss_.contains({page.series, page.run_started})) return true;
+    const auto& starts = tracks_.at(0).by_start;
+    return std::any_of(
+        starts.lower_bound(page.previous_until), starts.upper_bound(page.counted_from), [&](const auto& entry) {
+          const node::PagePlace& other = entry.second->place;
+          return &other != &page &&
+                 (other.series == page.series ? other.sequence == page.sequence : other.member == page.member);
+        });
   }
 
-  /// Whether the page's disk went straight on to it, from a page that is in hand just as that disk had it.
-  [[nodiscard]] bool follows_a_restart(const node::PagePlace& page, TimeSpan gap) const {
-    if (page.sequence <= 1 || !icl::contains(TimeSpan(page.previous_until, page.counted_from), gap) ||
-        page.counted_from - page.previous_until > kShortWhile || follows_a_lost_run(page))
-      return false;
-    const auto [first, end] = pages_before(page);
-    return std::any_of(first, end,
-                       [&](const auto& before) { return before.second->place.counted_until == page.previous_until; });
+  /// Finds each page that its disk went straight on to, from a page that is in hand just as that disk had it.
+  void find_restarts() {
+    for (const Mark& mark : bank_.marks) {
+      const node::PagePlace& page = mark.place;
+      if (page.sequence <= 1 || page.counted_from < page.previous_until ||
+          page.counted_from - page.previous_until > kShortWhile ||
+          !ends_.contains({page.series, page.sequence - 1, page.previous_until}) || follows_a_lost_run(page))
+        continue;
+      const WallTime covers_from = std::max(page.counted_from, page.previous_until + 1s);
+      for (const uint32_t member : std::set{0U, page.member})
+        tracks_[member].restarts.emplace(covers_from, page.previous_until);
+    }
   }
 
   [[nodiscard]] Gap::Kind kind_of(uint32_t member, TimeSpan gap, const TimeSpans& due) const {
-    const auto ends_before = [&](const Mark& mark) { return mark.place.counted_until <= gap.lower(); };
-    const auto is_first_start = [&](const Mark& mark) {
-      const WallTime from = mark.place.counted_from;
-      return mark.place.sequence == 1 && from >= gap.lower() && from - gap.lower() <= kShortWhile;
-    };
-    const auto is_last_stop = [&](const Mark& mark) {
-      const WallTime until = mark.place.counted_until;
-      return mark.place.end == node::PageEnd::kClosed && until <= gap.lower() && gap.upper() - until <= kShortWhile;
-    };
-    const auto is_restart = [&](const Mark& mark) { return follows_a_restart(mark.place, gap); };
     if (icl::intersects(doubted_.at(member), gap) || length_of(gap) > kShortWhile) return Gap::Kind::kNoPage;
-    if (any_page(member, is_restart)) return Gap::Kind::kRestart;
-    const bool follows_pages = any_page(member, ends_before);
-    if (has_page_from(member, gap.upper()))
-      return !follows_pages && any_page(member, is_first_start) ? Gap::Kind::kRestart : Gap::Kind::kNoPage;
+    const Track& track = tracks_.at(member);
+    const WallTime soon = gap.lower() + kShortWhile;
+    if (std::any_of(track.restarts.lower_bound(gap.upper()), track.restarts.upper_bound(soon),
+                    [&](const auto& restart) { return restart.second <= gap.lower(); }))
+      return Gap::Kind::kRestart;
+    const bool follows_pages = track.first_end <= gap.lower();
+    if (track.has_page_from(gap.upper())) {
+      const bool is_first_start = !follows_pages && has_time_between(track.first_starts, gap.lower(), soon);
+      return is_first_start ? Gap::Kind::kRestart : Gap::Kind::kNoPage;
+    }
     if (follows_pages && is_just_now(gap.lower())) return Gap::Kind::kNotYetPosted;
     const bool has_left = gap.upper() < window_.upper() && !icl::contains(due, gap.upper());
-    return has_left && any_page(member, is_last_stop) ? Gap::Kind::kRestart : Gap::Kind::kNoPage;
+    const bool is_last_stop = has_left && has_time_between(track.stops, gap.upper() - kShortWhile, gap.lower());
+    return is_last_stop ? Gap::Kind::kRestart : Gap::Kind::kNoPage;
   }
 
   void list_gaps(uint32_t member, const TimeSpans& due) {
-    TimeSpans unknown = TimeSpans(window_) - (TimeSpans(window_) - due) - covered_[member];
+    TimeSpans unknown = track_of(member).uncovered & due;
     for (const auto& [stopped, times] : bank_.stops) {
       if (stopped == 0 || stopped == member) unknown -= times;
     }
     const TimeSpans lost = doubted_[member] - unknown;
     std::map<node::Day, Duration> restarting;
-    for (const TimeSpan time : unknown) {
+    // The second of a crash stays apart from a stop that follows it, so that declaring the stop leaves it.
+    icl::split_interval_set<WallTime, std::less, TimeSpan> pieces(unknown);
+    for (const auto& [covers_from, crashed] : tracks_.at(member).restarts) {
+      if (covers_from == crashed + 1s) pieces += unknown & TimeSpan(crashed, covers_from);
+    }
+    for (const TimeSpan time : pieces) {
       Gap& gap = result_.gaps.emplace_back(Gap{member, time, kind_of(member, time, due)});
       if (gap.kind == Gap::Kind::kRestart && (restarting[node::day_of(time.lower())] += length_of(time)) > kShortWhile)
         gap.kind = Gap::Kind::kNoPage;
@@ -227,10 +283,15 @@ class CoverageCheck {
   WallTime now_;
   /// The part of the period that has passed.
   TimeSpan window_;
-  std::multimap<std::pair<uint64_t, uint64_t>, const Mark*> by_number_;
+  /// By series and number. A restored backup repeats numbers, so there may be several.
+  std::map<std::pair<uint64_t, uint64_t>, std::vector<const Mark*>> in_period_;
+  /// Each page's series, number and `counted_until`.
+  std::set<std::tuple<uint64_t, uint64_t, WallTime>> ends_;
+  /// The series and `run_started` of each run that knows of a lost disk.
+  std::set<std::pair<uint64_t, WallTime>> runs_after_a_loss_;
   /// These three are by member, and zero is the bank as a whole.
+  std::map<uint32_t, Track> tracks_;
   std::map<uint32_t, TimeSpans> due_;
-  std::map<uint32_t, TimeSpans> covered_;
   std::map<uint32_t, TimeSpans> doubted_;
   Coverage result_;
 };

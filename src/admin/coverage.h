@@ -41,6 +41,8 @@ struct Sighting {
   std::optional<WallTime> run_started;
   std::optional<uint64_t> boot;
   std::optional<NodeId> bytes_for;
+  /// Nothing if it is of the same bank.
+  std::optional<NodeId> witness;
 };
 
 /// What is known of one bank in a period.
@@ -57,6 +59,8 @@ struct BankPages {
   TimeSpans in_session;
   std::vector<Sighting> sightings;
   DeclaredStops stops;
+  /// The days of which a page, or a part of one, was left out.
+  TimeSpans spoilt;
 };
 
 struct Coverage {
@@ -64,6 +68,8 @@ struct Coverage {
   /// A sentence for each page that is known to be missing. Some gap holds its time.
   std::vector<std::string> lost_pages;
   std::vector<std::string> notes;
+  /// The other banks on whose word a page is missing.
+  std::set<NodeId> witnesses;
 };
 
 Coverage check_coverage(const BankPages& bank, Period period, WallTime now);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
+#include <regex>
 #include <span>
 
 #include "admin/iso_4217.h"
@@ -81,7 +82,36 @@ bool names_a_currency(const std::string& before, std::span<const std::string> re
   return before == "currency" || (is_cued && rest.size() == 1 && word != "all");
 }
 
+/// What follows each "Amounts in", "Prices in" or "Currency:", up to the end of its cell.
+std::vector<std::string> declared_currencies(std::string_view text) {
+  static const std::regex form(
+      R"(\b(?:(?:amounts?|prices?)(?: are)? in {1,9}|currency(?:[:=] {0,9},?| is ) {0,9})([^,;()]{1,40}))",
+      std::regex::icase);
+  std::vector<std::string> declared;
+  for (std::cregex_iterator at(text.begin(), text.end(), form); at != std::cregex_iterator(); ++at)
+    declared.push_back(at->str(1));
+  return declared;
+}
+
+bool starts_with_us_dollars(const std::string& text) {
+  static const std::regex form(R"(\$?usd\b|us ?\$|(u\.?s\.?|united states) dollar)", std::regex::icase);
+  return std::regex_search(text, form, std::regex_constants::match_continuous);
+}
+
 }  // namespace
+
+bool names_us_dollars(std::string_view header) {
+  for (size_t at = 0; at < header.size(); ++at) {
+    const bool begins_a_word = at == 0 || std::isalpha(static_cast<unsigned char>(header[at - 1])) == 0;
+    if (begins_a_word && starts_with_us_dollars(std::string(header.substr(at, 40)))) return true;
+  }
+  return false;
+}
+
+bool declares_us_dollars(std::string_view text) {
+  return std::ranges::any_of(declared_currencies(text), starts_with_us_dollars) ||
+         boost::icontains(text, "currency,usd");
+}
 
 const std::vector<std::string>& foreign_currencies() {
   static const std::vector<std::string> all = [] {
@@ -109,6 +139,11 @@ std::optional<std::string> foreign_currency_in(std::string_view text) {
         return word.starts_with("dollar") ? before.append(" ").append(words[at]) : words[at];
       before = word;
     }
+  }
+  // Whatever it is called. A bare "dollars" or "$" settles nothing, and contradicts nothing.
+  for (const std::string& declared : declared_currencies(text)) {
+    const bool is_bare = boost::istarts_with(declared, "dollar") || boost::trim_copy(declared) == "$";
+    if (!is_bare && !starts_with_us_dollars(declared)) return declared;
   }
   return std::nullopt;
 }

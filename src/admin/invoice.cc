@@ -22,6 +22,8 @@ struct Verdict {
   std::string description;
   /// The part of its dollars that unknown time could explain.
   double unknown_dollars = 0;
+  /// As from `offers_of`.
+  std::map<std::string, double> offers;
 
   [[nodiscard]] bool is_disputed() const {
     return finding != "ok" && finding != "not_known" && finding != "credit" && finding != "agreed_fee";
@@ -30,15 +32,50 @@ struct Verdict {
 
 double per_byte(const Amount& amount) { return amount.dollars / static_cast<double>(amount.bytes); }
 
-/// By the signed maps of the time, or else by today's. Nothing for a link that none of them has.
-std::optional<double> signed_price(const BillKey& key, const Amount& counted, const Amount& unverified,
-                                   const network::Network& network) {
+/// By carrier, the highest price of a byte on that link in the maps of the period, or else in today's. Empty for a link
+/// that none of them has.
+std::map<std::string, double> offers_of(const BillKey& key, const network::Network& newest, const Terms& terms) {
+  std::map<std::string, double> offers;
+  const auto look_in = [&](const network::Network& network) {
+    const std::optional<NodeId> from = network.find_node(key.from);
+    const std::optional<NodeId> to = network.find_node(key.to);
+    const std::optional<LinkId> link = from && to ? network.find_link(*from, *to) : std::nullopt;
+    if (!link) return;
+    double& price = offers[network::with_plain_spaces(carrier_of(network, network.link(*link)))];
+    price = std::max(price, network.link(*link).price_per_gb / 1e9);
+  };
+  for (const network::Map* map : terms.maps) look_in(map->network);
+  if (offers.empty()) look_in(newest);
+  return offers;
+}
+
+/// That of the verified bytes, or else the highest that the invoice's carrier was offered.
+std::optional<double> signed_price(const Amount& counted, const Amount& unverified,
+                                   const std::map<std::string, double>& offers, const Terms& terms) {
   const Amount verified{counted.bytes - unverified.bytes, counted.dollars - unverified.dollars};
   if (verified.bytes > 0) return per_byte(verified);
-  const std::optional<NodeId> from = network.find_node(key.from);
-  const std::optional<NodeId> to = network.find_node(key.to);
-  const std::optional<LinkId> link = from && to ? network.find_link(*from, *to) : std::nullopt;
-  return link ? std::optional(network.link(*link).price_per_gb / 1e9) : std::nullopt;
+  std::optional<double> highest;
+  for (const auto& [carrier, price] : offers) {
+    if (!terms.carrier || carrier == network::with_plain_spaces(*terms.carrier))
+      highest = std::max(highest.value_or(0), price);
+  }
+  return highest;
+}
+
+/// Empty if one carrier had all the links. A link that changed hands counts to one of those that had it.
+std::map<std::string, double> split_by_carrier(std::span<const Verdict> lines) {
+  std::map<std::string, size_t> links_of;
+  size_t links = 0;
+  for (const Verdict& line : lines) {
+    links += line.offers.empty() ? 0 : 1;
+    for (const auto& offer : line.offers) ++links_of[offer.first];
+  }
+  std::map<std::string, double> dollars;
+  if (std::ranges::any_of(links_of, [&](const auto& carrier) { return carrier.second == links; })) return dollars;
+  for (const Verdict& line : lines) {
+    if (!line.offers.empty()) dollars[line.offers.begin()->first] += line.dollars;
+  }
+  return dollars;
 }
 
 class Judge {
@@ -48,7 +85,8 @@ class Judge {
 
   [[nodiscard]] Verdict line(const BillKey& key, const InvoiceLine& line, const Charge& charge) const {
     const Amount& unverified = terms_.meters_ip ? charge.unverified_on_the_wire : charge.unverified;
-    const std::optional<double> price = signed_price(key, metered(charge), unverified, network_);
+    std::map<std::string, double> offers = offers_of(key, network_, terms_);
+    const std::optional<double> price = signed_price(metered(charge), unverified, offers, terms_);
     Verdict verdict = at_price(key, line, charge, price);
     // Neither the bank's word nor a map of another time can settle the price alone.
     if (verdict.finding != "too_many_bytes" && unverified.bytes > 0) {
@@ -57,7 +95,13 @@ class Judge {
       if (!price || (they_differ && verdict.is_disputed())) verdict = claimed;
       if (they_differ) verdict.finding = "price_unverified";
     }
+    if (verdict.finding == "unknown_link" && !offers.empty()) {
+      verdict = at_price(key, line, charge, offers.begin()->second);
+      verdict.finding = "other_carrier";
+      verdict.unknown_dollars = 0;
+    }
     verdict.key = key;
+    verdict.offers = std::move(offers);
     return verdict;
   }
 
@@ -161,7 +205,7 @@ std::function<UnknownTime::Bound(const BillKey&)> unknown_by_line(const UnknownT
     const std::optional<NodeId> to = network.find_node(key.to);
     const std::optional<node::Day> day = node::parse_day(key.day);
     if (!from || !to) return UnknownTime::Bound();
-    return unknown.on_link(*from, *to, day ? whole_day(*day) : period.span());
+    return unknown.on_link(*from, *to, day ? Period{*day, *day} : period);
   };
 }
 
@@ -182,6 +226,11 @@ InvoiceComparison compare(const Invoice& invoice, const Bill& ledger, const netw
                               "ledger_dollars", "over_billed_dollars", "rejected_bytes", "rejected_dollars",
                               "description"});
   InvoiceComparison result{.lines = verdicts.size()};
+  if (!terms.carrier) result.dollars_by_carrier = split_by_carrier(verdicts);
+  for (Verdict& verdict : verdicts) {
+    if (!verdict.offers.empty() && (verdict.finding == "other_carrier" || !result.dollars_by_carrier.empty()))
+      verdict.description = fmt::format("owed only to {}", verdict.offers.begin()->first);
+  }
   for (const Verdict& verdict : verdicts) {
     const double unexplained = verdict.dollars - verdict.counted.dollars - verdict.unknown_dollars;
     const double over_billed = verdict.is_disputed() ? std::max(unexplained, 0.0) : 0;

@@ -17,6 +17,10 @@ struct Terms {
   std::map<std::string, std::set<uint32_t>> members;
   /// The most that a line may have carried in time that no page covers.
   std::function<UnknownTime::Bound(const BillKey&)> unknown = [](const BillKey&) { return UnknownTime::Bound(); };
+  /// As in `Findings`.
+  std::vector<const network::Map*> maps;
+  /// Whose invoice it is, if the operator said.
+  std::optional<std::string> carrier;
 };
 
 struct InvoiceComparison {
@@ -30,6 +34,8 @@ struct InvoiceComparison {
   /// These are of the invoice's lines only.
   Amount ledger;
   Amount rejected;
+  /// What it charges for each carrier's links, unless one carrier had them all or the terms name it.
+  std::map<std::string, double> dollars_by_carrier;
 };
 
 /// For `Terms::unknown`. The arguments outlive the result.

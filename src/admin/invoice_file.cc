@@ -111,13 +111,14 @@ bool leaves_out_the_links(const std::string& label) {
 
 class InvoiceReader {
  public:
-  Result<Invoice> read(std::span<const Row> rows, std::string_view heading, Period period, DateOrder order) && {
+  Result<Invoice> read(std::span<const Row> rows, std::string_view heading, Period period,
+                       const InvoiceFormat& format) && {
     for (const Row& row : rows) RM_TRY(read_figures(row));
     invoice_.rounding_bytes = gb_decimals_ ? 1e9 * std::pow(10, -*gb_decimals_) / 2 : 0;
     invoice_.rounding_dollars = std::pow(10, -dollar_decimals_) / 2;
     drop_subtotals_of_links();
-    RM_TRY(add_traffic(period, order));
-    RM_TRY(check_currency(heading));
+    RM_TRY(add_traffic(period, format.dates));
+    if (!format.is_in_dollars) RM_TRY(check_currency(heading, format));
     RM_TRY(add_extras());
     return std::move(invoice_);
   }
@@ -154,22 +155,29 @@ class InvoiceReader {
     return {};
   }
 
-  /// Its titles, headers and labels may name a currency. A column of currencies settles it, and was checked.
-  Status check_currency(std::string_view heading) const {
+  /// Figures are dollars only if the invoice says so, and nothing that speaks for the whole of it says otherwise. What
+  /// a charge is for says nothing of its currency. A column of currencies settles it, and was checked.
+  Status check_currency(std::string_view heading, const InvoiceFormat& format) const {
     const auto is_unlabelled = [](const InvoiceRow& read) { return read.dollars && read.row.text("currency").empty(); };
     if (std::ranges::none_of(rows_, is_unlabelled)) return {};
-    const auto refuse = [](const Row& row, std::string_view place, const std::string& currency) {
+    const auto ask = [](const Row& row, const std::string& doubt) {
       return row.fault(
-          "{} says '{}', but prices are in US dollars; ask for an invoice in those, or if it is one, add a column "
-          "currency with USD in each row",
-          place, currency);
+          "{}, but prices are in US dollars; give --currency USD if the invoice is too, or ask for one that is", doubt);
     };
     if (const auto currency = foreign_currency_in(heading))
-      return refuse(rows_.front().row, "the heading above this row", *currency);
+      return ask(rows_.front().row, fmt::format("the heading above this row says '{:.40}'", *currency));
+    bool is_declared = declares_us_dollars(heading);
     for (const InvoiceRow& read : rows_) {
-      const Row& row = read.row;
-      const std::string label = is_traffic(read) ? std::string(row.text("description")) : wording_of(row);
-      if (const auto currency = foreign_currency_in(label)) return refuse(row, "this row", *currency);
+      const std::string wording = is_traffic(read) ? "" : wording_of(read.row);
+      if (is_traffic(read) || (read.dollars && !is_called_a_total(wording))) continue;
+      if (const auto currency = foreign_currency_in(wording))
+        return ask(read.row, fmt::format("this row says '{:.40}'", *currency));
+      is_declared |= declares_us_dollars(wording);
+    }
+    for (const auto& [header, column] : format.renamed) {
+      if ((column == "dollars" || column == "price_per_gb") && !is_declared && !names_us_dollars(header) &&
+          network::as_word(header) != column)
+        return ask(rows_.front().row, fmt::format("nothing says which currency '{:.60}' is in", header));
     }
     return {};
   }
@@ -430,7 +438,7 @@ Result<Invoice> read_invoice(const std::filesystem::path& path, Period period, c
     };
     if (renaming.second.starts_with('#')) std::erase_if(heading, is_it);
   }
-  return InvoiceReader().read(table.rows(), boost::join(heading, ","), period, format.dates);
+  return InvoiceReader().read(table.rows(), boost::join(heading, ","), period, format);
 }
 
 }  // namespace relaymesh::admin

@@ -37,6 +37,8 @@ struct InvoiceFormat {
   /// The carrier's name for a column, and the name that it is read as.
   std::vector<std::pair<std::string, std::string>> renamed;
   DateOrder dates = DateOrder::kUnknown;
+  /// The operator's word, which outweighs any title.
+  bool is_in_dollars = false;
 };
 
 const std::vector<std::string>& invoice_columns();

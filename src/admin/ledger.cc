@@ -2,12 +2,15 @@
 
 #include <set>
 
+#include "admin/page_once.h"
+#include "admin/page_terms.h"
 #include "admin/payload_once.h"
+#include "admin/witnesses.h"
 #include "base/codec.h"
+#include "group/types.h"
 #include "http/http.h"
 #include "network/signed_map.h"
 #include "node/messages.h"
-#include "planner/billing.h"
 
 namespace relaymesh::admin {
 namespace {
@@ -17,108 +20,10 @@ using std::chrono::days;
 
 /// How many versions in a row may have been skipped, or lost, between two maps that are kept.
 constexpr int kMostAbsentVersions = 100;
-/// No count is believed that would keep a link busy for a whole day at twice its capacity, or at this.
-constexpr double kLeastCapacityMbps = 1e4;
+/// How far before a period pages are looked for, to learn which map was then in use. Gateways keep them so long.
+constexpr days kLookBackForMaps{100};
 /// For each bank and kind of fault.
 constexpr size_t kMostSentences = 5;
-
-void add(node::ByteCounts& sum, const node::ByteCounts& more) {
-  sum = {sum.bytes + more.bytes, sum.rejected_bytes + more.rejected_bytes, sum.ip_bytes + more.ip_bytes};
-}
-
-/// Whether the page means a node that does not have that place in this network.
-bool is_stranger(const node::LedgerPage& page, NodeId place, const network::Network& network) {
-  const auto name = page.names.find(place);
-  return !network.has(place) ||
-         (name != page.names.end() && name->second != node::fingerprint_of_name(network.node(place).name));
-}
-
-/// Bills to no peer the bytes for such places, and believes nothing of them. Returns the payload that they had.
-uint64_t forget_peers(node::LedgerPage& page, const std::function<bool(NodeId)>& is_unknown) {
-  for (const auto& [link, counts] : std::exchange(page.lines, {})) {
-    node::BilledLink known = link;
-    if (known.peer && is_unknown(*known.peer)) known.peer.reset();
-    add(page.lines[known], counts);
-  }
-  const auto is_of_unknown = [&](const auto& entry) { return is_unknown(entry.first); };
-  uint64_t payload = 0;
-  for (const auto& entry : page.payload_bytes) payload += is_of_unknown(entry) ? entry.second : 0;
-  std::erase_if(page.payload_bytes, is_of_unknown);
-  node::LastHeard& heard = page.last_heard;
-  for (auto* times : {&heard.peers, &heard.runs, &heard.in_the_day, &heard.senders})
-    std::erase_if(*times, is_of_unknown);
-  std::erase_if(heard.earlier_runs, is_of_unknown);
-  return payload;
-}
-
-/// For a page of a map that is not known, such as a thief's. Returns the bytes on links that nothing can name.
-uint64_t forget_strangers(node::LedgerPage& page, const network::Network& network) {
-  const auto is_unknown = [&](NodeId place) { return is_stranger(page, place, network); };
-  uint64_t left_out = 0;
-  for (const auto& line : std::exchange(page.lines, {})) {
-    if (is_unknown(line.first.from) || is_unknown(line.first.to)) {
-      left_out += line.second.bytes;
-    } else {
-      page.lines.insert(page.lines.end(), line);
-    }
-  }
-  forget_peers(page, is_unknown);
-  return left_out;
-}
-
-/// Gives each line the terms of the map. Returns the reason if the page cannot be true.
-Status reprice(node::LedgerPage& page, const network::Network& newest, const network::Map* map) {
-  const network::Network& network = map != nullptr ? map->network : newest;
-  decltype(page.lines) lines;
-  for (const auto& [claimed, counts] : page.lines) {
-    if (!network.has(std::max({claimed.from, claimed.to, claimed.peer.value_or(NodeId{})}))) {
-      return fail("it names a node that is not in the map");
-    }
-    const std::optional<LinkId> id = network.link_between(claimed.from, claimed.to);
-    const network::Link link = id ? network.link(*id) : network::Link{claimed.from, claimed.to};
-    node::BilledLink terms = claimed;
-    if (map != nullptr) terms = {link.from, link.to, link.price_per_gb, carrier_of(network, link), claimed.peer};
-    const double most_bytes = 2 * std::max(link.capacity_mbps, kLeastCapacityMbps) * planner::kGbPerHourPerMbps * 24e9;
-    node::ByteCounts& sum = lines[terms];
-    const auto too_many = [&](uint64_t before, uint64_t more) {
-      return static_cast<double>(before) + static_cast<double>(more) > std::min(most_bytes, 1e18);
-    };
-    if (too_many(sum.bytes, counts.bytes) || too_many(sum.ip_bytes, counts.ip_bytes) ||
-        counts.rejected_bytes > counts.bytes) {
-      return fail("it counts more than {}>{} could carry", network.node(link.from).name, network.node(link.to).name);
-    }
-    add(sum, counts);
-  }
-  if (!page.payload_bytes.empty() && !network.has(page.payload_bytes.rbegin()->first)) {
-    return fail("it names a node that is not in the map");
-  }
-  page.lines = std::move(lines);
-  return {};
-}
-
-/// Whom the page's gateway heard at work.
-void note_sightings(NodeId bank, const node::LedgerPage& page, std::map<NodeId, BankPages>& banks) {
-  const node::LastHeard& heard = page.last_heard;
-  const auto note_run = [&](const auto& run) {
-    // A run that began on an earlier day is looked for on the day on which it was heard.
-    const WallTime time = std::max<WallTime>(run.second, page.day);
-    banks[run.first].sightings.push_back({.time = time, .run_started = run.second});
-  };
-  std::ranges::for_each(heard.runs, note_run);
-  std::ranges::for_each(heard.earlier_runs, note_run);
-  for (const auto* times : {&heard.peers, &heard.in_the_day}) {
-    for (const auto& [peer, time] : *times) banks[peer].sightings.push_back({.time = time});
-  }
-  for (const auto& [peer, time] : heard.senders) banks[peer].sightings.push_back({.time = time, .bytes_for = bank});
-  const auto note_boot = [&](uint32_t member, uint64_t boot, WallTime time) {
-    if (member == page.place.member) return;
-    banks[bank].sightings.push_back(
-        {.member = member, .time = time, .boot = boot != 0 ? std::optional(boot) : std::nullopt});
-  };
-  for (const auto& [member, time] : heard.members)
-    note_boot(member, page.place.boots.contains(member) ? page.place.boots.at(member) : 0, time);
-  for (const node::HeardBoot& earlier : heard.earlier_boots) note_boot(earlier.member, earlier.boot, earlier.until);
-}
 
 void add_mark(const node::LedgerPage& page, BankPages& bank) {
   BankPages::Mark& mark = bank.marks.emplace_back(BankPages::Mark{page.day, page.place});
@@ -165,7 +70,8 @@ void add_sentences(std::vector<std::string>& all, const std::string& bank, std::
   for (const std::string& sentence : sentences) all.push_back(fmt::format("{}: {}", bank, sentence));
 }
 
-void add_coverage(Findings& findings, NodeId bank, const std::string& name, const Coverage& coverage) {
+void add_coverage(Findings& findings, NodeId bank, const network::Network& network, const Coverage& coverage) {
+  const std::string& name = network.node(bank).name;
   std::vector<std::string> uncovered;
   for (const Gap& gap : coverage.gaps) {
     const double most_dollars = findings.unknown.add(bank, gap);
@@ -174,16 +80,47 @@ void add_coverage(Findings& findings, NodeId bank, const std::string& name, cons
   add_sentences(findings.lacks, name, std::move(uncovered));
   add_sentences(findings.lacks, name, coverage.lost_pages);
   add_sentences(findings.notes, name, coverage.notes);
-  findings.lacks_pages |= !coverage.lost_pages.empty();
+  if (coverage.witnesses.empty()) return;
+  const std::vector<NodeId> witnesses(coverage.witnesses.begin(), coverage.witnesses.end());
+  findings.notes.push_back(fmt::format("{}: that it had a run with no page is the word of {}", name,
+                                       fmt::join(network.names(witnesses), ", ")));
 }
 
 }  // namespace
 
 struct Ledger::Reading {
   Period period;
+  WallTime now;
+  Witnesses witnesses;
+  std::vector<NodeId> all_banks;
   std::map<NodeId, BankPages> banks;
   std::set<Day> days_with_pages;
+  /// By version of a kept map: when a page first shows it in use, and when each bank's pages last do.
+  std::map<uint64_t, WallTime> first_use;
+  std::map<uint64_t, std::map<NodeId, WallTime>> last_use;
   Findings findings;
+
+  void note_use(const CheckedPage& checked) {
+    const node::PagePlace& place = checked.page.place;
+    // Only a wrong clock puts a page before the signing of its map.
+    if (checked.map == nullptr || place.counted_until + 1s <= checked.map->signed_at) return;
+    WallTime& first = first_use.try_emplace(checked.map->version, WallTime::max()).first->second;
+    first = std::min(first, std::max<WallTime>({place.counted_from, checked.page.day, checked.map->signed_at}));
+    WallTime& last = last_use[checked.map->version][checked.bank];
+    last = std::max(last, std::min(place.counted_until, whole_day(checked.page.day).upper()));
+  }
+
+  /// By when that map is known to have replaced the earlier ones.
+  [[nodiscard]] WallTime published_by(const network::Map& map) const {
+    if (map.signed_at < period.first - kLookBackForMaps) return map.signed_at;
+    return first_use.contains(map.version) ? first_use.at(map.version) : WallTime::max();
+  }
+
+  void note_in_use(const network::Map& map) {
+    if (std::ranges::count(findings.maps, &map) > 0) return;
+    findings.maps.push_back(&map);
+    findings.unknown.add_map(map.network);
+  }
 };
 
 Ledger::Ledger(Get get, network::Map newest)
@@ -225,27 +162,52 @@ Result<const network::Map*> Ledger::map_beside(uint64_t version, int step) {
   return nullptr;
 }
 
-// A map is in force from its signing to that of the next one that was kept. A version that is absent between them may
-// have been lost, and not just skipped, so it is taken to give a session to every bank that could have had a key.
+// Finds which map was in use as the period began, where the pages of the day before do not show the last one signed.
+Status Ledger::look_back_for_maps(Reading& reading) {
+  const network::Map* last_signed = &map();
+  while (last_signed != nullptr && last_signed->signed_at >= reading.period.first) {
+    RM_ASSIGN(last_signed, map_beside(last_signed->version, -1));
+  }
+  if (last_signed == nullptr || last_signed->version == 1) return {};
+  const auto is_early = [&](const auto& use) { return use.second <= reading.period.first; };
+  std::vector<std::string> of_another_period;
+  for (days back{2}; back <= kLookBackForMaps && reading.published_by(*last_signed) > reading.period.first; ++back) {
+    const bool is_before_signing = reading.period.first - back < node::day_of(last_signed->signed_at);
+    if (is_before_signing && std::ranges::any_of(reading.first_use, is_early)) break;
+    for (const NodeId bank : reading.all_banks) {
+      RM_ASSIGN(const std::vector<CheckedPage> pages, pages_of(bank, reading.period.first - back, of_another_period));
+      for (const CheckedPage& checked : pages) reading.note_use(checked);
+    }
+  }
+  return {};
+}
+
+// A map may be signed long before it is published. So it may be in use from its signing until a page shows a later one,
+// and for a bank also until its own last page under it. A version that is absent between two that were kept may have
+// been lost, and not just skipped, so it is taken to give a session to every bank that could have had a key.
 Status Ledger::find_time_in_session(Reading& reading) {
   const TimeSpan period = reading.period.span();
   if (boost::icl::is_empty(period)) return {};
+  RM_TRY(look_back_for_maps(reading));
+  const uint64_t oldest_named = reading.last_use.empty() ? map().version : reading.last_use.begin()->first;
   WallTime until = period.upper();
   for (const network::Map* current = &map(); current != nullptr;) {
-    const WallTime since = std::clamp(current->signed_at, period.lower(), until);
-    if (since < until) reading.findings.unknown.add_map(current->network);
+    const WallTime since = std::max(current->signed_at, period.lower());
+    if (since < until) reading.note_in_use(*current);
+    std::map<NodeId, WallTime>& last_pages = reading.last_use[current->version];
     for (const network::Session& session : current->network.sessions()) {
       for (const NodeId bank : {session.from, session.to}) {
-        if (!current->enrolment(bank).keys.empty()) reading.banks[bank].in_session += TimeSpan(since, until);
+        if (!current->enrolment(bank).keys.empty())
+          reading.banks[bank].in_session += TimeSpan(since, std::max(until, last_pages[bank]));
       }
     }
     // A map of format 1 has no date, so those before it may have lasted as long.
-    if (current->signed_at != WallTime()) until = since;
-    if (until == period.lower()) break;
+    if (current->signed_at != WallTime()) until = std::clamp(reading.published_by(*current), period.lower(), until);
+    if (until == period.lower() && current->version <= oldest_named) break;
     RM_ASSIGN(const network::Map* earlier, map_beside(current->version, -1));
     const TimeSpan between(earlier != nullptr ? std::max(earlier->signed_at, period.lower()) : period.lower(), until);
     if ((earlier != nullptr ? earlier->version : 0) + 1 < current->version && !boost::icl::is_empty(between)) {
-      reading.findings.unknown.add_map(current->network);
+      reading.note_in_use(*current);
       reading.findings.unknown.add_lost_map();
       for (size_t place = 0; place < current->network.nodes().size(); ++place) {
         const auto bank = static_cast<NodeId>(place);
@@ -289,6 +251,7 @@ Result<CheckedPage> Ledger::open_page(NodeId bank, Day day, ByteView signed_page
   }
   RM_ASSIGN(node::LedgerPage page, node::decode_ledger_page(report.body));
   if (page.day != day) return fail("it is another day's");
+  if (page.place.member > group::kMaxMembers) return fail("no group has a member {}", page.place.member);
   return CheckedPage{bank, std::move(page), nullptr, standing != network::KeyStanding::kRevoked};
 }
 
@@ -318,7 +281,7 @@ Result<std::vector<CheckedPage>> Ledger::pages_of(NodeId bank, Day day, std::vec
       if (const uint64_t bytes = is_of_another_map ? forget_strangers(checked->page, map().network) : 0; bytes > 0)
         faults.push_back(
             fmt::format("{} bytes of {} are left out, since they crossed nodes that the map lacks", bytes, when));
-      sound = reprice(checked->page, map().network, checked->map);
+      sound = reprice(checked->page, bank, map().network, checked->map);
     }
     if (sound) {
       checked->verified = checked->verified && checked->map != nullptr;
@@ -338,31 +301,53 @@ Status Ledger::read_bank(NodeId bank, Reading& reading, const Take& take) {
   std::optional<Period> outdated;
   std::optional<Period> of_a_stranger;
   std::vector<std::string> of_another_period;
-  PayloadOnce once(reading.period.first, [&](Day day) { return pages_of(bank, day, of_another_period); });
+  const auto fetch = [&](Day day) { return pages_of(bank, day, of_another_period); };
+  PageOnce page_once(fetch);
+  PayloadOnce payload_once(reading.period.first, fetch);
   for (Day day = reading.period.first; day <= reading.period.last; day += days(1)) {
+    const size_t earlier_faults = faults.size();
     RM_ASSIGN(std::vector<CheckedPage> pages, pages_of(bank, day, faults));
     if (days_of_strangers_.contains({bank, day})) widen(of_a_stranger, {day, day});
-    RM_TRY(once.trim(pages));
+    std::set<uint64_t> copies;
     for (CheckedPage& checked : pages) {
-      add_mark(checked.page, seen);
+      RM_ASSIGN(const bool is_copy, page_once.trim(checked.page));
+      if (!is_copy) continue;
+      copies.insert(checked.page.id);
+      if (const Day first = node::day_of(checked.page.place.counted_from);
+          !node::is_plausible(first, node::day_of(reading.now)))
+        faults.push_back(
+            fmt::format("a wrong clock dated a page of {} on {}", node::to_text(day), node::to_text(first)));
+    }
+    if (faults.size() > earlier_faults) seen.spoilt += whole_day(day);
+    RM_TRY(payload_once.trim(pages));
+    for (CheckedPage& checked : pages) {
+      const bool is_copy = copies.contains(checked.page.id);
+      if (!is_copy) add_mark(checked.page, seen);
       RM_TRY(forget_unnamed_peers(checked));
       take(checked);
       if (checked.page.place.member != 0) reading.findings.members[name].insert(checked.page.place.member);
-      reading.days_with_pages.insert(day);
       if (!checked.verified) widen(unverified, {day, day});
+      if (is_copy) continue;
+      reading.days_with_pages.insert(day);
+      reading.note_use(checked);
+      if (checked.map != nullptr) reading.note_in_use(*checked.map);
       RM_ASSIGN(const network::Map* next, checked.map != nullptr ? map_beside(checked.map->version, 1) : nullptr);
       if (next != nullptr && next->signed_at != WallTime() && node::day_of(next->signed_at) + days(1) < day)
         widen(outdated, {day, day});
-      note_sightings(bank, checked.page, reading.banks);
+      const uint64_t version = checked.page.map_version;
+      RM_ASSIGN(const network::Map* of_its_version, map_of(version));
+      reading.witnesses.add(checked, of_its_version == nullptr && version != 0 && version < map().version);
     }
   }
   // A restart may span midnight.
   for (const Day day : {reading.period.first - days(1), reading.period.last + days(1)}) {
     RM_ASSIGN(const std::vector<CheckedPage> pages, pages_of(bank, day, of_another_period));
-    for (const CheckedPage& checked : pages) add_mark(checked.page, seen);
+    for (const CheckedPage& checked : pages) {
+      add_mark(checked.page, seen);
+      reading.note_use(checked);
+    }
   }
 
-  reading.findings.lacks_pages |= !faults.empty();
   add_sentences(reading.findings.lacks, name, std::move(faults));
   if (of_a_stranger) {
     reading.findings.notes.push_back(fmt::format(
@@ -384,17 +369,18 @@ Status Ledger::read_bank(NodeId bank, Reading& reading, const Take& take) {
 }
 
 Result<Findings> Ledger::read(Period period, WallTime now, const Take& take, const StopsByBank& stops) {
-  Reading reading{{period.first, std::min(period.last, node::day_of(now) + node::kNewestPage)}};
-  RM_TRY(find_time_in_session(reading));
-  std::vector<NodeId> banks;
+  period.last = std::min(period.last, node::day_of(now) + node::kNewestPage);
+  Reading reading{period, now, {map().network, period}};
   for (size_t place = 0; place < map().network.nodes().size(); ++place) {
-    if (!map().network.is_relay(static_cast<NodeId>(place))) banks.push_back(static_cast<NodeId>(place));
+    if (!map().network.is_relay(static_cast<NodeId>(place))) reading.all_banks.push_back(static_cast<NodeId>(place));
   }
-  for (const NodeId bank : banks) RM_TRY(read_bank(bank, reading, take));
-  for (const NodeId bank : banks) {
+  for (const NodeId bank : reading.all_banks) RM_TRY(read_bank(bank, reading, take));
+  RM_TRY(find_time_in_session(reading));
+  reading.witnesses.hand_over(reading.findings.maps, reading.banks);
+  for (const NodeId bank : reading.all_banks) {
     BankPages& pages = reading.banks[bank];
     if (stops.contains(bank)) pages.stops = stops.at(bank);
-    add_coverage(reading.findings, bank, map().network.node(bank).name, check_coverage(pages, reading.period, now));
+    add_coverage(reading.findings, bank, map().network, check_coverage(pages, period, now));
   }
   if (!reading.findings.unknown.entries().empty()) reading.findings.notes.push_back(reading.findings.unknown.summary());
   reading.findings.days_with_pages = reading.days_with_pages.size();

@@ -28,8 +28,8 @@ struct Findings {
   std::vector<std::string> lacks;
   std::vector<std::string> notes;
   UnknownTime unknown;
-  /// Whether a page is known to be missing or unusable. Otherwise the lacks are only time that no page covers.
-  bool lacks_pages = false;
+  /// Those that may have been in use in the period. The ledger owns them.
+  std::vector<const network::Map*> maps;
   size_t days_with_pages = 0;
   /// Those that have pages, by the name of their bank.
   std::map<std::string, std::set<uint32_t>> members;
@@ -60,6 +60,7 @@ class Ledger {
   Result<const network::Map*> map_of(uint64_t version);
   /// The nearest that was kept, in the direction of `step`.
   Result<const network::Map*> map_beside(uint64_t version, int step);
+  Status look_back_for_maps(Reading& reading);
   Status find_time_in_session(Reading& reading);
   Status forget_unnamed_peers(CheckedPage& checked);
   Result<bool> is_page_of_stranger(ByteView signed_page, NodeId bank);

@@ -1,7 +1,6 @@
 #include "admin/stops.h"
 
-#include <ctime>
-
+#include "admin/moment.h"
 #include "group/types.h"
 #include "network/table.h"
 
@@ -10,19 +9,11 @@ namespace {
 
 /// A day alone is all of that day, and a time is an instant.
 Result<TimeSpan> moment_in(const network::Row& row, std::string_view column) {
-  std::string text(row.text(column));
-  const bool is_in_range = text >= "1970" && text < "2200";
-  if (const std::optional<node::Day> day = node::parse_day(text); day && is_in_range) return whole_day(*day);
-  if (text.ends_with('Z')) text.pop_back();
-  std::ranges::replace(text, ' ', 'T');
-  const std::optional<node::Day> day = node::parse_day(text.substr(0, text.find('T')));
-  for (const char* format : {"%Y-%m-%dT%H:%M:%S", "%Y-%m-%dT%H:%M"}) {
-    std::tm parts{};
-    if (!day || !is_in_range || ::strptime(text.c_str(), format, &parts) != text.c_str() + text.size()) continue;
-    const WallTime time = *day + parts.tm_hour * 1h + parts.tm_min * 1min + parts.tm_sec * 1s;
-    return TimeSpan(time, time);
-  }
-  return row.fault("{} is '{:.40}'; write a time in UTC as 2027-01-31T18:00:00Z, or a day as 2027-01-31", column,
+  // A `WallTime` ends in 2262.
+  constexpr node::Day kTooLate = std::chrono::year(2200) / 1 / 1;
+  const std::optional<Moment> moment = parse_moment(row.text(column));
+  if (moment && moment->from < kTooLate) return TimeSpan(moment->from, moment->until);
+  return row.fault("{} is '{:.40}'; write a time as 2027-01-31T18:00:00Z, or a day as 2027-01-31", column,
                    row.text(column));
 }
 

@@ -43,6 +43,8 @@ double UnknownTime::add(NodeId bank, const Gap& gap) {
   if (is_new) {
     for (const auto& [ends, link] : links_) rate->second += each_second(bank, link).dollars;
   }
+  for (node::Day day = node::day_of(gap.time.lower()); day < gap.time.upper(); day += std::chrono::days(1))
+    seconds_[{day, bank}] += seconds_in(gap.time & whole_day(day));
   return entries_.emplace_back(Entry{bank, gap, rate->second * seconds_in(gap.time)}).most_dollars;
 }
 
@@ -52,14 +54,14 @@ double UnknownTime::most_dollars() const {
   return dollars;
 }
 
-UnknownTime::Bound UnknownTime::on_link(NodeId from, NodeId to, TimeSpan time) const {
+UnknownTime::Bound UnknownTime::on_link(NodeId from, NodeId to, Period period) const {
   const auto link = links_.find({from, to});
   if (link == links_.end()) return {};
   Bound sum;
-  for (const Entry& entry : entries_) {
-    if (!boost::icl::intersects(entry.gap.time, time)) continue;
-    const Bound rate = each_second(entry.bank, link->second);
-    const double seconds = seconds_in(entry.gap.time & time);
+  for (auto at = seconds_.lower_bound({period.first, NodeId{}}); at != seconds_.end() && period.has(at->first.first);
+       ++at) {
+    const Bound rate = each_second(at->first.second, link->second);
+    const double seconds = at->second;
     sum = {sum.bytes + rate.bytes * seconds, sum.dollars + rate.dollars * seconds};
   }
   return sum;

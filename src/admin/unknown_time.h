@@ -32,7 +32,7 @@ class UnknownTime {
   [[nodiscard]] const std::vector<Entry>& entries() const { return entries_; }
   [[nodiscard]] double most_dollars() const;
   /// On one link in that time, for gaps of every kind.
-  [[nodiscard]] Bound on_link(NodeId from, NodeId to, TimeSpan time) const;
+  [[nodiscard]] Bound on_link(NodeId from, NodeId to, Period period) const;
   /// A sentence.
   [[nodiscard]] std::string summary() const;
   /// In the form of a file of stops.
@@ -48,6 +48,8 @@ class UnknownTime {
   std::map<NodeId, double> dollars_a_second_;
   bool has_lost_map_ = false;
   std::vector<Entry> entries_;
+  /// The length of all gaps, by day and bank.
+  std::map<std::pair<node::Day, NodeId>, double> seconds_;
 };
 
 }  // namespace relaymesh::admin

@@ -29,6 +29,7 @@ struct BillOptions {
   std::vector<std::string> columns;
   std::vector<std::string> ignored_columns;
   std::string dates;
+  std::string currency;
   std::string metered = "ip";
   double tolerance_percent = 2;
   double allowance_mb = 4;  ///< An idle link's keepalives come to 3.2.
@@ -54,7 +55,7 @@ Status report(const BillOptions& options, const admin::Findings& findings) {
   const bool is_covered = options.most_unknown_dollars
                               ? findings.unknown.most_dollars() <= *options.most_unknown_dollars
                               : findings.lacks.empty();
-  if ((is_covered && !findings.lacks_pages) || options.accept_incomplete) return {};
+  if (is_covered || options.accept_incomplete) return {};
   return fail(
       "the ledger is incomplete, so these sums may be too low. A gateway posts its pages again once it reaches the "
       "coordinator. If it was stopped, declare that with --stops. If its pages are gone for good, add "
@@ -62,7 +63,7 @@ Status report(const BillOptions& options, const admin::Findings& findings) {
 }
 
 Result<admin::InvoiceFormat> format_of(const BillOptions& options) {
-  admin::InvoiceFormat format;
+  admin::InvoiceFormat format{.is_in_dollars = !options.currency.empty()};
   for (const std::string& mapping : options.columns) {
     const size_t equals = mapping.find('=');
     if (equals == std::string::npos || std::ranges::count(admin::invoice_columns(), mapping.substr(0, equals)) == 0) {
@@ -87,9 +88,14 @@ Status check_invoice(BillOptions& options, Period period) {
   RM_TRY(bill.check_carrier());
   const auto days = static_cast<double>(invoice.by_day ? 1 : std::max<size_t>(findings.days_with_pages, 1));
   const network::Network& network = ledger.map().network;
-  const admin::Terms terms{options.tolerance_percent, options.allowance_mb * 1e6 * days,
-                           options.metered == "ip",   options.agreed_fees,
-                           findings.members,          admin::unknown_by_line(findings.unknown, network, period)};
+  const admin::Terms terms{options.tolerance_percent,
+                           options.allowance_mb * 1e6 * days,
+                           options.metered == "ip",
+                           options.agreed_fees,
+                           findings.members,
+                           admin::unknown_by_line(findings.unknown, network, period),
+                           findings.maps,
+                           options.carrier};
   const admin::InvoiceComparison result = admin::compare(invoice, bill, network, terms);
   RM_TRY(write_csv(options, result.csv));
   fmt::print(stderr,
@@ -102,6 +108,16 @@ Status check_invoice(BillOptions& options, Period period) {
   if (result.unknown_lines > 0)
     fmt::print(stderr, "Not known: {} lines are above the ledger, by no more than time with no page could explain.\n",
                result.unknown_lines);
+  if (!result.dollars_by_carrier.empty()) {
+    std::vector<std::string> shares;
+    shares.reserve(result.dollars_by_carrier.size());
+    for (const auto& [carrier, dollars] : result.dollars_by_carrier)
+      shares.push_back(fmt::format("{} ${:.4f}", carrier, dollars));
+    fmt::print(stderr,
+               "Not known: whom this is owed to. It has the links of several carriers: {}. Give --carrier to say whose "
+               "invoice it is, and the others' links are disputed.\n",
+               fmt::join(shares, ", "));
+  }
   return report(options, findings);
 }
 
@@ -155,6 +171,8 @@ void add_invoice_options(CLI::App& command, BillOptions& options, CLI::Option* i
   add("--ignore-column", options.ignored_columns, "Do not read the column with this header. Repeatable")
       ->allow_extra_args(false);
   add("--dates", options.dates, "Whether the day or the month comes first")->check(CLI::IsMember({"dmy", "mdy"}));
+  add("--currency", options.currency, "The invoice's currency, where it does not say or seems to name another")
+      ->check(CLI::IsMember({"USD"}, CLI::ignore_case));
   add("--metered", options.metered, "Whether the carrier counts whole IP packets, or what is written to sockets")
       ->check(CLI::IsMember({"ip", "socket"}))
       ->capture_default_str();
@@ -206,7 +224,7 @@ void add_bill(CLI::App& app) {
       "Examples:\n"
       "  relaymesh bill --from 2027-01-01 --to 2027-01-31 --statement --by bank\n"
       "  relaymesh bill --from 2027-01-01 --to 2027-01-31 --carrier oak --invoice oak-january.csv\n"
-      "  relaymesh bill --invoice elm.csv --column 'dollars=Amount (USD)' --column gb=Usage");
+      "  relaymesh bill --carrier elm --invoice elm.csv --column 'dollars=Amount (USD)' --column gb=Usage");
   on_run(command, [options]() -> Status {
     RM_ASSIGN(const Period period, options->period.resolve());
     for (const std::string& input : {options->invoice, options->stops_file}) {

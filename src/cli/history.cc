@@ -1,8 +1,8 @@
 #include <fmt/format.h>
 
 #include <boost/json.hpp>
-#include <ctime>
 
+#include "admin/moment.h"
 #include "cli/coordinator_access.h"
 
 namespace relaymesh::cli {
@@ -18,13 +18,11 @@ struct HistoryOptions {
 /// Nothing if the text is empty. A day alone stands for its first second, or as `to` for its last.
 Result<std::string> time_parameter(std::string_view name, const std::string& text) {
   if (text.empty()) return "";
-  for (const char* format : {"%F", "%FT%R", "%FT%T", "%FT%TZ"}) {
-    std::tm time{};
-    if (::strptime(text.c_str(), format, &time) != text.c_str() + text.size() || time.tm_year < 70) continue;
-    const bool is_whole_day = name == "to" && text.find('T') == std::string::npos;
-    return fmt::format("{}={}&", name, ::timegm(&time) + (is_whole_day ? 24h / 1s - 1 : 0));
-  }
-  return fail("--{} is '{}'; write YYYY-MM-DD or YYYY-MM-DDTHH:MM, in UTC", name, text);
+  const std::optional<admin::Moment> moment = admin::parse_moment(text);
+  if (!moment)
+    return fail("--{} is '{}'; write YYYY-MM-DD, YYYY-MM-DDTHH:MM in UTC, or a time of RFC 3339", name, text);
+  const auto time = name == "to" ? moment->until - (moment->is_day ? 1s : 0s) : moment->from;
+  return fmt::format("{}={}&", name, time.time_since_epoch().count());
 }
 
 Status show_history(HistoryOptions& options) try {
@@ -59,7 +57,8 @@ void add_history(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("history", "Show what failed, which banks waited, and what it cost");
   command.footer("Example:\n  relaymesh history --from 2027-01-08T16:00 --to 2027-01-08T19:00");
   const auto options = std::make_shared<HistoryOptions>();
-  command.add_option("--from", options->from, "A day or a time, in UTC. Default: 24 hours before the end");
+  command.add_option("--from", options->from,
+                     "A day or a time, in UTC unless it has an offset. Default: 24 hours before the end");
   command.add_option("--to", options->to, "The same. Default: now");
   command.add_flag("--json", options->as_json, "Print every node and bank too");
   options->coordinator.add_options(command);

@@ -216,10 +216,14 @@ std::set<uint32_t> read_listed(Reader& in) {
   return listed;
 }
 
+/// Keeps no more of a peer than a gateway does.
 void read_earlier_runs(Reader& in, LastHeard& heard) {
+  std::map<NodeId, size_t> runs_of;
   for (size_t left = in.count(kMaxLines); left > 0 && in.ok(); --left) {
     const NodeId peer = read_node(in);
-    heard.earlier_runs.emplace(peer, read_start(in));
+    const WallTime started = read_start(in);
+    if (++runs_of[peer] <= kMostEarlierBootsOfMember)
+      heard.earlier_runs.emplace_hint(heard.earlier_runs.end(), peer, started);
   }
 }
 

@@ -1,5 +1,7 @@
 #include "node/status.h"
 
+#include <set>
+
 #include "base/channel_id.h"
 #include "base/codec_parts.h"
 #include "base/extensions.h"
@@ -159,14 +161,42 @@ struct StatusReader {
     });
   }
 
-  [[nodiscard]] std::vector<protocol::LinkEvidence> evidence(Reader& in) const {
-    return read_list(in, 2 * network::kMaxLinks, [this](Reader& from) {
-      return protocol::LinkEvidence{node(from), node(from), read_enum(from, protocol::LinkFault::kSlow),
-                                    read_span(from)};
-    });
+  /// Keeps an item for each direction of a link of the network, so that a list costs no more than the map does. The
+  /// others are skipped and not refused, since the node may have a map with more links.
+  template <typename ReadItem>
+  [[nodiscard]] auto by_link(Reader& in, ReadItem read_item, std::optional<NodeId> only_at = {}) const {
+    std::vector<decltype(read_item(in))> items;
+    std::set<std::pair<NodeId, NodeId>> known;
+    for (size_t left = in.count(2 * network::kMaxLinks); left > 0 && in.ok(); --left) {
+      const auto item = read_item(in);
+      if (only_at && item.from != *only_at && item.to != *only_at) continue;
+      if (network.link_between(item.from, item.to) && known.insert({item.from, item.to}).second) items.push_back(item);
+    }
+    return items;
   }
 
-  [[nodiscard]] protocol::Suspect suspect(Reader& in) const { return {node(in), evidence(in)}; }
+  [[nodiscard]] protocol::LinkEvidence evidence(Reader& in) const {
+    return {node(in), node(in), read_enum(in, protocol::LinkFault::kSlow), read_span(in)};
+  }
+
+  [[nodiscard]] protocol::Suspect suspect(Reader& in) const {
+    const NodeId relay = node(in);
+    return {relay, by_link(
+                       in, [this](Reader& from) { return evidence(from); }, relay)};
+  }
+
+  /// Whole, since it is signed and outlasts the links that it names.
+  [[nodiscard]] protocol::Suspect accused(Reader& in) const {
+    return {node(in), read_list(in, 2 * network::kMaxLinks, [this](Reader& from) { return evidence(from); })};
+  }
+
+  [[nodiscard]] protocol::HealthReport health(Reader& in) const {
+    protocol::HealthReport report{by_link(in, [this](Reader& from) { return evidence(from); }),
+                                  records(in, &StatusReader::suspect)};
+    std::set<NodeId> named;
+    std::erase_if(report.suspects, [&](const protocol::Suspect& one) { return !named.insert(one.relay).second; });
+    return report;
+  }
 
   [[nodiscard]] SessionStatus session(Reader& in) const {
     SessionStatus status{
@@ -176,10 +206,10 @@ struct StatusReader {
         .held_by = read_enum(in, static_cast<protocol::Hold>(protocol::kHoldNames.size() - 1)),
         .standing_by = read_flag(in),
         .cut = read_list(in, network.nodes().size(), [this](Reader& from) { return node(from); }),
-        .cut_links = read_list(in, network::kMaxLinks,
-                               [this](Reader& from) {
-                                 return protocol::LinkEnds{node(from), node(from)};
-                               }),
+        .cut_links = by_link(in,
+                             [this](Reader& from) {
+                               return protocol::LinkEnds{node(from), node(from)};
+                             }),
         .cut_has_failed = read_flag(in),
         .peer_clock_ahead = std::chrono::seconds(static_cast<int64_t>(in.varint(2 * kMaxClockLead)) - kMaxClockLead),
         .last_abort = read_text(in),
@@ -241,8 +271,9 @@ Result<NodeStatus> decode_status(ByteView bytes, const network::Network& network
   status.advice_tag = in.fixed<uint64_t>();
   status.group = read_group(in);
   status.sessions = read.records(in, &StatusReader::session);
+  std::erase_if(status.sessions, [&](const SessionStatus& one) { return in.ok() && network.is_relay(one.backlog.to); });
   status.inboxes = read.records(in, &StatusReader::inbox);
-  status.health = {read.evidence(in), read.records(in, &StatusReader::suspect)};
+  status.health = read.health(in);
   status.accusations = read_list(in, kMostAccusationsOfRelay * network.nodes().size(),
                                  [](Reader& from) { return to_bytes(from.blob(kMaxAccusationBytes)); });
   read_extensions(in, [&](uint64_t tag, Reader& value) {
@@ -269,7 +300,7 @@ Bytes encode(const Accusation& accusation, const network::Network& network) {
 
 Result<Accusation> decode_accusation(ByteView bytes, const network::Network& network) {
   Reader in(bytes);
-  Accusation accusation{network::read_seconds(in), in.varint(), StatusReader{network}.suspect(in)};
+  Accusation accusation{network::read_seconds(in), in.varint(), StatusReader{network}.accused(in)};
   std::optional<uint64_t> names;
   read_extensions(in, [&](uint64_t tag, Reader& value) {
     if (tag == kNames) names = value.fixed<uint64_t>();

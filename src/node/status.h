@@ -132,7 +132,7 @@ struct NodeStatus {
 };
 
 Bytes encode(const NodeStatus& status);
-/// Refuses a status that names a node outside the network.
+/// Refuses a status that names a node outside the network. Its lists of links keep only the network's, once each.
 Result<NodeStatus> decode_status(ByteView bytes, const network::Network& network);
 /// Needs no map.
 crypto::Digest map_root_of_status(ByteView bytes);

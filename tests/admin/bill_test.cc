@@ -2,7 +2,9 @@
 
 #include "admin/commit_forecast.h"
 #include "admin/served_ledger.h"
+#include "base/codec.h"
 #include "network/signed_map.h"
+#include "node/messages.h"
 
 namespace relaymesh::admin {
 namespace {
@@ -177,6 +179,36 @@ TEST_F(BillTest, CountsAFormerKeysPagesButNoForgedOrRepeatedOnes) {
   EXPECT_THAT(lacks(), ::testing::Contains(HasSubstr("another day's")));
   answers["/v1/ledger/2027-01-31?bank=west"].push_back(200);
   EXPECT_THAT(lacks(), ::testing::Contains(HasSubstr("west: a page of 2027-01-31 is left out")));
+}
+
+TEST_F(BillTest, APageThatWasDatedAgainAddsOnlyWhatItsFirstCopyLacks) {
+  post(kEast, page());
+  node::LedgerPage again = page();
+  again.lines.begin()->second.bytes += kGb;
+  for (const int back : {2, 3}) {
+    again.day = again.place.previous_day = day - days(back);
+    again.place.counted_until = again.day + 1h;
+    post(kEast, again);
+  }
+  EXPECT_EQ(east().sent.bytes, 61 * kGb);
+  period.last = day - days(2);
+  EXPECT_EQ(bill().value().rows().at({}).sent.bytes, kGb) << "the bill of its first day has the rest";
+}
+
+TEST_F(BillTest, LeavesOutAPageWhoseMapLacksItsBank) {
+  network::Map joined = map(2);
+  std::vector<network::Node> nodes = joined.network.nodes();
+  const auto north = static_cast<NodeId>(nodes.size());
+  nodes.push_back({"north", network::NodeKind::kSite, "", "oslo", 1000});
+  joined.network = network::Network(nodes, joined.network.links(), joined.network.sessions());
+  joined.enrolments.push_back({"127.0.0.1:7100", {stranger.public_key()}});
+  publish(joined);
+  node::LedgerPage early = page();
+  early.payload_bytes[kWest] = 1;
+  answers["/v1/ledger/2027-01-31?bank=north"] =
+      Writer().blob(sign_report(node::ReportKind::kLedgerPage, encode(early), north, stranger)).take();
+  EXPECT_FALSE(bill({.bank = true}, {}, true).value().rows().contains({.bank = "north"}));
+  EXPECT_THAT(findings.lacks, ::testing::Contains(HasSubstr("names a map that does not have its bank")));
 }
 
 TEST_F(BillTest, OneBankCannotOverflowItOrStopIt) {

@@ -61,7 +61,10 @@ struct CoverageTest : ::testing::Test, ServedLedger {
   /// What is said of east, without the bounds in dollars.
   std::vector<std::string> lacks() {
     answers.erase("/v1/ledger/2027-01-31?bank=west");
+    for (const LedgerPage& later : later_of_west)
+      answers.erase(fmt::format("/v1/ledger/{}?bank=west", node::to_text(later.day)));
     post(kWest, west);
+    for (const LedgerPage& later : later_of_west) post(kWest, later);
     EXPECT_TRUE(bill());
     std::vector<std::string> of_east;
     for (const std::string& lack : findings.lacks) {
@@ -97,7 +100,16 @@ struct CoverageTest : ::testing::Test, ServedLedger {
     return next;
   }
 
+  /// West's pages show that version in use from then on.
+  void west_takes(uint64_t version, Duration when) {
+    Disk own{.series = 100 + version};
+    LedgerPage under_it = run(own, when, when + 1min);
+    under_it.map_version = version;
+    later_of_west.push_back(under_it);
+  }
+
   Disk disk;
+  std::vector<LedgerPage> later_of_west;
   std::array<Disk, 4> members{{{}, {1, 1}, {2, 2}, {3, 3}}};
   std::optional<std::set<uint32_t>> listed{{1, 2}};
   LedgerPage west = page();
@@ -110,7 +122,7 @@ TEST_F(CoverageTest, AStopIsUnknownAndBoundedUntilItIsDeclared) {
   EXPECT_THAT(lacks(), ElementsAre(no_page("10:00:00", "11:00:00")));
   // Six links of 100 Mbit/s carry 45 GB each in an hour.
   EXPECT_THAT(listing(), HasSubstr("\neast,,2027-01-31T10:00:00Z,2027-01-31T11:00:00Z,no_page,2.700000\n"));
-  EXPECT_FALSE(findings.lacks_pages);
+  EXPECT_THAT(listing(), ::testing::Not(HasSubstr("lost_page")));
   declare(9h, 10h + 59min);
   EXPECT_THAT(lacks(), ElementsAre(no_page("10:59:00", "11:00:00")));
   declare(10h, 11h);
@@ -222,6 +234,7 @@ TEST_F(CoverageTest, ANewMembersLostFirstRunLeavesTheTimeBeforeItWasListedKnown)
 
 TEST_F(CoverageTest, ASenderThatHasLeftIsMissedOnAPeersWordThoughItsMapsAreLost) {
   publish(map_with_no_session(2, -48h));
+  west_takes(2, -48h);
   answers.erase("/v1/maps/1");
   ASSERT_THAT(lacks(), IsEmpty());
   west.last_heard.peers[kEast] = day + 3h;
@@ -252,7 +265,6 @@ TEST_F(CoverageTest, APageThatTheNumbersSkipIsMissingThoughItsTimeIsDeclared) {
   declare(0h, 24h);
   EXPECT_THAT(lacks(), ElementsAre("pages are missing, up to number 2 of 2027-01-31"));
   EXPECT_THAT(listing(), HasSubstr("T10:00:00Z,2027-01-31T11:00:00Z,lost_page,2.700000\n"));
-  EXPECT_TRUE(findings.lacks_pages);
   post(kEast, unposted);
   EXPECT_THAT(lacks(), IsEmpty());
 }
@@ -410,6 +422,7 @@ TEST_F(CoverageTest, ABankIsDueFromTheMapThatGivesItASessionToTheOneThatEndsIt) 
   EXPECT_THAT(lacks(), IsEmpty());
   publish(map_at(2, 3h));
   publish(map_with_no_session(3, 9h));
+  west_takes(3, 9h);
   EXPECT_THAT(lacks(), ElementsAre(no_page("03:00:00", "09:00:00")));
   post_run(disk, 3h + 1min, 9h - 1min);
   EXPECT_THAT(lacks(), IsEmpty());
@@ -431,6 +444,7 @@ TEST_F(CoverageTest, ASessionLastsUntilTheFirstKeptMapWithoutIt) {
 TEST_F(CoverageTest, ALostMapMayHaveGivenASessionToAnyBankThatHadAKey) {
   publish(map_with_no_session(1, -48h));
   publish(map_with_no_session(3, 9h));
+  west_takes(3, 9h);
   EXPECT_THAT(lacks(), ElementsAre(no_page("00:00:00", "09:00:00")));
   publish(map_without_east(1, -48h));
   publish(map_without_east(3, 9h));
@@ -450,6 +464,87 @@ TEST_F(CoverageTest, ARevokedBankIsDueUntilThenThoughTheMapsThatHadItsKeyAreLost
   EXPECT_THAT(lacks(), IsEmpty());
 }
 
+TEST_F(CoverageTest, AMapEndsNoSessionUntilAPageShowsItInUse) {
+  publish(map_with_no_session(2, -24h));
+  EXPECT_THAT(lacks(), ElementsAre("it has no page for 2027-01-31"));
+  west_takes(2, 9h);
+  EXPECT_THAT(lacks(), ElementsAre(no_page("00:00:00", "09:00:00")));
+  post_run(disk, 0h, 10h);
+  post_run(disk, 12h, 13h);
+  EXPECT_THAT(lacks(), ElementsAre(no_page("10:00:00", "12:00:00"))) << "it went on under the old map";
+}
+
+TEST_F(CoverageTest, APageOfAnEarlierWeekShowsThatASessionHasEnded) {
+  publish(map_with_no_session(2, -days(30)));
+  west_takes(2, -days(20));
+  EXPECT_THAT(lacks(), IsEmpty());
+}
+
+TEST_F(CoverageTest, TheBoundHasTheLinksOfAMapWhoseSuccessorWasSignedAhead) {
+  network::Map cheaper = map(2, 0.001);
+  cheaper.signed_at = day - 24h;
+  publish(cheaper);
+  west_takes(2, 9h);
+  lacks();
+  EXPECT_NEAR(findings.unknown.most_dollars(), 24 * 2.7, 1e-6);
+}
+
+TEST_F(CoverageTest, OnlyAPeersWordCountsWhicheverMapItsPageNames) {
+  post_run(disk, 0h, 24h);
+  west.last_heard.runs[kEast] = west.last_heard.senders[kEast] = day + 3h;
+  EXPECT_THAT(lacks(), ElementsAre(HasSubstr("it ran at")));
+  EXPECT_THAT(findings.notes, Contains("east: that it had a run with no page is the word of west"));
+  publish(map_with_no_session(1, -48h));
+  for (const uint64_t version : {0, 1, 99}) {
+    west.map_version = version;
+    EXPECT_THAT(lacks(), IsEmpty()) << version;
+  }
+}
+
+TEST_F(CoverageTest, ACrashLeavesAGapThoughTheNextRunBeginsInItsSecond) {
+  post_run(disk, 0h, 10h, PageEnd::kInterrupted);
+  post_run(disk, 10h, 24h);
+  EXPECT_THAT(lacks(), IsEmpty());
+  EXPECT_THAT(listing(), HasSubstr("\neast,,2027-01-31T10:00:00Z,2027-01-31T10:00:01Z,restart,"));
+}
+
+TEST_F(CoverageTest, TheSecondOfACrashIsNoPartOfTheStopThatFollows) {
+  post_run(disk, 0h, 10h, PageEnd::kInterrupted);
+  post_run(disk, 10h, 10h + 1s);
+  EXPECT_THAT(lacks(), ElementsAre(no_page("10:00:01", "24:00:00")));
+  EXPECT_THAT(listing(), HasSubstr("T10:00:00Z,2027-01-31T10:00:01Z,restart,"));
+}
+
+TEST_F(CoverageTest, APageThatIsLeftOutHasABoundThoughItsTimeIsCovered) {
+  post_run(disk, 0h, 24h);
+  post(kEast, run(disk, 1h, 2h), &stranger);
+  EXPECT_THAT(lacks(), ElementsAre(HasSubstr("is left out")));
+  EXPECT_NEAR(findings.unknown.most_dollars(), 24 * 2.7, 1e-6);
+}
+
+// Each of these took time with the square of the pages, which is minutes here.
+TEST_F(CoverageTest, AMonthOfPagesThatSkipNumbersAndNameRunsIsChecked) {
+  BankPages bank{.in_session = TimeSpans(TimeSpan(day - days(30), day + 24h))};
+  for (int number = 0; number < 31'000; ++number) {
+    const Duration from = days(number / 1000 - 30) + number % 1000 * 1min;
+    LedgerPage one = run(disk, from, from + 1s, PageEnd::kOpen);
+    one.place.sequence *= 2;
+    bank.marks.push_back({one.day, one.place});
+    if (number % 10 == 0) bank.sightings.push_back({.time = day + from + 2s, .run_started = day + from + 2s});
+  }
+  const Coverage found = check_coverage(bank, {day - days(30), day}, now);
+  EXPECT_EQ(std::ranges::count(found.gaps, Gap::Kind::kNoPage, &Gap::kind), 31'000);
+}
+
+TEST_F(CoverageTest, AStopMayHaveAnyTimeOfRfc3339AndIsWidenedToWholeSeconds) {
+  for (const char* times : {"2027-01-31T10:00:00.123Z,2027-01-31T10:59:59.5Z", "2027-01-31 11:00+01:00,2027-1-31 11:00",
+                            "2027-01-31t04:30:00.000001-05:30,2027-01-31T10:59:60z"}) {
+    const auto read = read_stops(write("stops.csv", fmt::format("bank,from,until\neast,{}\n", times)), map(1).network);
+    ASSERT_TRUE(read) << fault_of(read);
+    EXPECT_TRUE(read->at(kEast).at(0) == TimeSpans(TimeSpan(day + 10h, day + 11h))) << times;
+  }
+}
+
 TEST_F(CoverageTest, ReadsStopsAsTheyAreListedOrTyped) {
   const auto read = [&](const std::string& csv) { return read_stops(write("stops.csv", csv), map(1).network); };
   post_run(members[1], 1h, 24h);
@@ -460,7 +555,7 @@ TEST_F(CoverageTest, ReadsStopsAsTheyAreListedOrTyped) {
   EXPECT_THAT(lacks(), IsEmpty());
   for (const char* row :
        {"oak-1,2027-01-31,2027-01-31", "east,2027-01-31,2027-01-30", "east,,2027-01-31",
-        "east,2027-01-31T10:00:00+01:00,2027-01-31", "east,2027-02-30 10:00,2027-03-31", "east,2027-01-31,9999-12-31"})
+        "east,2027-01-31T10:00:00+24:00,2027-01-31", "east,2027-02-30 10:00,2027-03-31", "east,2027-01-31,9999-12-31"})
     EXPECT_THAT(fault_of(read(fmt::format("bank,from,until\n{}\n", row))), HasSubstr("line 2")) << row;
 }
 

@@ -20,7 +20,8 @@ struct InvoiceTest : ::testing::Test, ServedLedger {
 
   Result<InvoiceComparison> check(std::string_view csv, const InvoiceFormat& format = {}, Terms terms = {}) {
     RM_ASSIGN(const Invoice invoice, read_invoice(write("invoice.csv", csv), period, format));
-    RM_ASSIGN(const Bill sum, bill({.day = invoice.by_day, .link = true}));
+    RM_ASSIGN(const Bill sum, bill({.day = invoice.by_day, .link = true}, terms.carrier));
+    terms.maps = findings.maps;
     terms.members = findings.members;
     terms.unknown = unknown_by_line(findings.unknown, ledger->map().network, period);
     return compare(invoice, sum, ledger->map().network, terms);
@@ -139,6 +140,46 @@ TEST_F(InvoiceTest, RefusesAnotherCurrencyWhereverItIsNamed) {
   EXPECT_EQ(fault_of(check(both, {{{"Amount (EUR)", "#"}, {"Amount (US$)", "dollars"}}})), "no error");
   EXPECT_EQ(fault_of(check("Euro Fibre Ltd\nfrom,to,gb,dollars,currency\neast,oak-1,100,1.00,USD\n")), "no error");
   EXPECT_EQ(fault_of(check("All amounts in EUR\nfrom,to,gb\neast,oak-1,100\n")), "no error");
+}
+
+TEST_F(InvoiceTest, AsksForACurrencyThatItIsNotTold) {
+  const std::string rows = "from,to,gb,Amount\neast,oak-1,100,1.00\n";
+  InvoiceFormat format{{{"Amount", "dollars"}}};
+  for (const char* title : {"", "Belopp i kr\n", "Summa i kr (1 USD = 10 kr)\n", "Amounts in $\n", "Currency: Ft\n"})
+    EXPECT_THAT(fault_of(check(title + rows, format)), HasSubstr("--currency USD")) << title;
+  for (const char* title : {"All amounts in US dollars\n", "Currency:,USD\n", "Currency,USD\n", "Prices are in US$\n"})
+    EXPECT_EQ(fault_of(check(title + rows, format)), "no error") << title;
+  EXPECT_THAT(fault_of(check("Amounts in Rs.\nfrom,to,gb,dollars\neast,oak-1,100,85\n")), HasSubstr("says 'Rs.'"));
+  format.is_in_dollars = true;
+  EXPECT_EQ(fault_of(check("Euro Fibre Ltd\n" + rows, format)), "no error");
+}
+
+TEST_F(InvoiceTest, WhatAChargeIsForSaysNothingOfItsCurrency) {
+  EXPECT_EQ(fault_of(check("from,to,gb,dollars,description\neast,oak-1,100,1.00,LON-MAD\n,,,5,Port at Sterling VA\n")),
+            "no error");
+}
+
+TEST_F(InvoiceTest, NoGapOrAllowanceExcusesAnotherCarriersLink) {
+  stops.clear();
+  const std::string rows = "from,to,gb\neast,oak-1,100\nelm-1,west,20\neast,fir-1,0.001\n";
+  const InvoiceComparison oaks = check(rows, {}, {.allowance_bytes = 4e6, .carrier = "oak"}).value();
+  EXPECT_THAT(oaks.csv,
+              AllOf(HasSubstr("oak-1,ok,"), HasSubstr("west,other_carrier,"), HasSubstr("fir-1,other_carrier,")));
+  EXPECT_NEAR(oaks.over_billed_dollars, 0.20001, 1e-9);
+  EXPECT_EQ(check(rows).value().dollars_by_carrier.size(), 3);
+  EXPECT_THAT(check(rows).value().csv, HasSubstr("owed only to elm"));
+  EXPECT_THAT(check("from,to,gb\neast,oak-1,100\noak-1,west,0\n").value().dollars_by_carrier, ::testing::IsEmpty());
+}
+
+TEST_F(InvoiceTest, AnIdleLinkHasThePriceOfItsPeriodThoughItIsGoneOrCheaperNow) {
+  network::Map later = map(2, 0.001);
+  std::vector<network::Link> links = later.network.links();
+  std::erase_if(links, [](const network::Link& link) { return link.from == kFir; });
+  later.network = network::Network(later.network.nodes(), links, later.network.sessions());
+  later.signed_at = day + std::chrono::days(2);
+  publish(later);
+  const std::string rows = "from,to,bytes,dollars\nfir-1,west,3000000,0.000030\neast,fir-1,3000000,0.000030\n";
+  EXPECT_EQ(check(rows, {}, {.allowance_bytes = 4e6}).value().disputed_lines, 0);
 }
 
 TEST_F(InvoiceTest, NoChargeIsTakenForATitle) {

@@ -7,7 +7,6 @@ import time
 
 from billing import Controller, rows_of
 from fixture import PROGRAM
-from known_bug import known_bug
 from nodes import clock_out_by
 from plain_mesh import CaseTest, star
 from reports import EARLIER_RUNS, MAP_VERSION, PAYLOAD, RUNS, Reporter, closed_page, listed, place_of, sized, varints
@@ -15,7 +14,6 @@ from waiting import DAY_S, day
 
 
 class BadReportsTest(CaseTest):
-    @known_bug("one bank's word shields the overcharge")
     def test_a_banks_word_makes_no_gap_for_one_that_it_has_no_session_with(self) -> None:
         """Bank c says that it heard a run of a that never happened."""
         network = star("abc")
@@ -39,7 +37,6 @@ class BadReportsTest(CaseTest):
         Reporter(mesh, "c").post_page(closed_page(1, heard, {MAP_VERSION: varints(1), RUNS: runs}))
         self.assertEqual(finding(), ("too_many_bytes", False), "one bank's word shields the overcharge")
 
-    @known_bug("the statement died of signal")
     def test_a_page_that_names_a_map_without_its_bank_leaves_the_others_their_statement(self) -> None:
         """Bank c joined in version 2, and its page names version 1."""
         network = star("abc")
@@ -57,7 +54,6 @@ class BadReportsTest(CaseTest):
         self.assertGreaterEqual(done.returncode, 0, "the statement died of signal")
         self.assertIn("a", [row["bank"] for row in rows_of(done) if int(row["payload_bytes"]) >= 1_000_000])
 
-    @known_bug("the bill has used up its processor time")
     def test_pages_within_one_nodes_limits_do_not_stall_the_bill(self) -> None:
         """Each says that its bank heard thousands of earlier runs. As many bytes of anything else take under 1 s."""
         days, pages_a_day, cpu_s = 5, 990, 5
@@ -75,7 +71,6 @@ class BadReportsTest(CaseTest):
         self.assertNotEqual(done.returncode, -signal.SIGXCPU, "the bill has used up its processor time")
         self.assertIn("a", [row["bank"] for row in rows_of(done)])
 
-    @known_bug("the coordinator holds")
     def test_statuses_within_one_nodes_limits_do_not_fill_the_coordinator(self) -> None:
         """Each member's status repeats one piece of evidence 400,000 times, on a map of 18 links."""
         mesh = self.mesh(star("abc"))

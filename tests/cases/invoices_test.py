@@ -20,7 +20,6 @@ class InvoicesTest(CaseTest):
         controller.stop_banks("a", "b")
         return controller
 
-    @known_bug("read as dollars")
     def test_an_invoice_in_a_currency_with_a_local_name_is_refused(self) -> None:
         controller, invoice = self.close_the_day(), self.folder() / "invoice.csv"
 
@@ -32,7 +31,6 @@ class InvoicesTest(CaseTest):
         self.assertTrue(is_read("USD"))
         self.assertEqual(list(filter(is_read, ("kr", "Rs.", "Kč", "Ft", "円", "$CAD"))), [], "read as dollars")
 
-    @known_bug("refused as another currency")
     def test_an_invoice_in_dollars_may_name_any_place(self) -> None:
         controller = self.close_the_day()
 
@@ -44,9 +42,8 @@ class InvoicesTest(CaseTest):
         self.assertEqual(list(filter(is_refused, ("Sterling VA", "LON-MAD", "Euro backbone"))), [],
                          "refused as another currency")
 
-    @known_bug("every row passes, with no warning")
     def test_an_invoice_with_the_links_of_several_carriers_does_not_pass_in_silence(self) -> None:
-        """The command is the manual's, which has no `--carrier`."""
+        """The command does not say whose invoice it is."""
         controller = self.close_the_day()
         stops = controller.declare_stops()
         ledger = rows_of(controller.bill("--by", "carrier,link", "--stops", stops))
@@ -56,7 +53,6 @@ class InvoicesTest(CaseTest):
         self.assertTrue(checked.returncode != 0 or disputed(checked) or "carrier" in checked.stderr,
                         "every row passes, with no warning")
 
-    @known_bug("after the removal it is disputed")
     def test_the_last_invoice_for_a_relay_that_has_been_removed_passes(self) -> None:
         """No plan used it, so its links carried only keepalives."""
         network = star()
@@ -91,7 +87,6 @@ class InvoicesTest(CaseTest):
                                            "--allowance-mb", 8 * payments / 50 / DAY_S)
         self.assertEqual(disputed(checked), [], "a true invoice is disputed")
 
-    @known_bug("these forms are refused")
     def test_stops_and_history_take_any_time_of_rfc_3339_in_utc(self) -> None:
         """The first form is that of the product's own logs."""
         mesh = self.mesh().start()

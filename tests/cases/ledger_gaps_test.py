@@ -5,11 +5,10 @@ import time
 from pathlib import Path
 
 from billing import Controller, disputed, pages_of, rows_of
-from known_bug import known_bug
 from nodes import Node, WallClock, clock_out_by
 from operator_tools import samples
 from plain_mesh import CaseTest, Mesh, star
-from waiting import DAY_S, awaited, day, within, written
+from waiting import DAY_S, awaited, day, written
 
 CLOSE_BYTES = 10_000_000
 
@@ -27,7 +26,6 @@ class LedgerGapsTest(CaseTest):
         """So that r1 carries every byte."""
         return self.mesh(star(relays=2))
 
-    @known_bug("the close is billed twice")
     def test_a_page_that_is_refused_while_its_gateways_clock_is_wrong_is_billed_once(self) -> None:
         """The gateway returns from a crash four days behind, while the coordinator's disk is full."""
         mesh = self.mesh()
@@ -44,13 +42,12 @@ class LedgerGapsTest(CaseTest):
             filler.write_bytes(bytes(32 << 20))
         a.environment = clock_out_by(-4 * DAY_S)
         a.start()
-        within(20, lambda: "redated" in a.log())
+        awaited(lambda: "ledger_page_refused" in a.log(), "the coordinator refused the page")
         filler.unlink()
         awaited(lambda: a.metric("unposted_ledger_pages") == 0, "the gateway had posted its pages")
         controller.stop_banks("a")
         self.assertLess(controller.billed_bytes("a"), 1.5 * before, "the close is billed twice")
 
-    @known_bug("the bill passes without the last close")
     def test_a_map_that_is_signed_ahead_hides_no_missing_page(self) -> None:
         """It ends the banks' sessions. Before it is published, they make a last close with the coordinator down."""
         mesh = self.mesh()
@@ -69,7 +66,6 @@ class LedgerGapsTest(CaseTest):
         self.assertTrue(done.returncode != 0 or controller.billed_bytes("a") >= CLOSE_BYTES,
                         "the bill passes without the last close")
 
-    @known_bug("a true invoice is disputed")
     def test_the_bound_on_a_gap_has_the_links_of_the_map_in_use(self) -> None:
         """The next map, signed ahead, gives up r1. Before it is published, a gateway loses unposted pages."""
         network = star(relays=1)
@@ -94,7 +90,6 @@ class LedgerGapsTest(CaseTest):
         controller.stop_banks("a", "b")
         self.assertEqual(disputed(controller.check_invoice([("a", "r1", carried)])), [], "a true invoice is disputed")
 
-    @known_bug("a true invoice is disputed")
     def test_a_crash_and_a_restart_within_one_second_leave_a_gap(self) -> None:
         """The gateway's clock stands still, from its last save until it runs again, so that this fits in a second."""
         mesh = self.two_routes()
@@ -130,7 +125,6 @@ class LedgerGapsTest(CaseTest):
         checked = controller.check_invoice([("a", "r1", carried[-1])], "--stops", stops, "--allowance-mb", 0.2)
         self.assertEqual(disputed(checked), [], "a true invoice is disputed")
 
-    @known_bug("the bill fails within the limit")
     def test_a_bill_passes_if_its_gaps_sum_to_less_than_the_limit(self) -> None:
         """A page is known to be missing: its bank lost its disk, after its peer had heard that run."""
         mesh = self.mesh()

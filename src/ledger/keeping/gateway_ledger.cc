@@ -87,7 +87,8 @@ GatewayLedger::GatewayLedger(Runtime& runtime, const Membership& membership, uin
       writer_(runtime),
       save_timer_(runtime, [this] { save(); }) {
   for (const auto& coordinator : membership.coordinators()) {
-    posters_.emplace_back(runtime, membership, *coordinator, folder_, std::bind_front(&GatewayLedger::on_answer, this));
+    posters_.emplace_back(runtime, membership, *coordinator, folder_,
+                          std::bind_front(&GatewayLedger::on_answer, this, std::cref(*coordinator)));
   }
   continue_series();
 }
@@ -109,6 +110,7 @@ void GatewayLedger::continue_series() {
     }
     // Damaged pages keep their numbers, so `bill` names any that no coordinator has.
     last_place_ = page->place;
+    last_map_version_ = page->map_version;
     last_path_ = paths.front();
     last_place_.sequence = sequence_in(last_path_);
     last_day_ = parse_day(last_path_.filename().string().substr(0, to_text(Day()).size())).value_or(page->day);
@@ -176,7 +178,10 @@ void GatewayLedger::record(const network::Map& map, const std::vector<protocol::
   const auto is_at_work = [](const auto& peer) { return peer.second.has_sent || peer.second.started != WallTime(); };
   const bool may_be_heard = member_ != 0 || !payload.empty() || std::ranges::any_of(peers, is_at_work);
   const bool is_unsaved = page.place.sequence != last_place_.sequence;
-  if (unsaved_bytes_ >= kTrickleBytes || is_overdue || (is_unsaved && may_be_heard) || has_heard_a_start) return save();
+  // Until a page shows a new map, `bill` takes the old one to be in use.
+  const bool is_new_map = std::exchange(last_map_version_, map.version) < map.version;
+  if (unsaved_bytes_ >= kTrickleBytes || is_overdue || is_new_map || (is_unsaved && may_be_heard) || has_heard_a_start)
+    return save();
   // Even with nothing new, so that `bill` can tell an idle gateway from one that is cut off.
   save_timer_.set_within(kSaveTrickleWithin);
 }
@@ -238,16 +243,20 @@ size_t GatewayLedger::unposted_pages() const {
   return best == posters_.end() ? 0 : best->unposted_pages();
 }
 
-void GatewayLedger::on_answer(const Path& path, const Buffer& body, bool stored) {
+void GatewayLedger::on_answer(const CoordinatorClient& coordinator, const Path& path, const Buffer& body, bool stored) {
   const Day today = day_of(now_);
   if (stored && (path == last_path_ || path.filename().string() >= to_text(today - kKeptFor))) return;
   Result<LedgerPage> page = decode_ledger_page(body.view());
   if (!page) return;
+  // The refusal may have another cause, and the wrong clock may be the present one.
+  const std::optional<WallTime> its_time = coordinator.time();
+  const bool is_misdated = its_time && !is_plausible(page->day, day_of(*its_time)) && !is_plausible(page->day, today) &&
+                           is_plausible(today, day_of(*its_time));
   if (stored && page->day < today - kKeptFor) {
     std::error_code error;
     std::filesystem::remove(path, error);
-  } else if (!stored && !is_plausible(page->day, today)) {
-    // The clock that dated it has since been put right, and no coordinator will ever take that day.
+  } else if (!stored && is_misdated) {
+    // It keeps its id and `counted_from`, by which `bill` finds a copy that was stored under the old day.
     io::log_warning("ledger_page_redated", {{"from", to_text(page->day)}, {"to", to_text(today)}});
     page->day = page->place.previous_day = today;
     page->place.counted_until = now_;

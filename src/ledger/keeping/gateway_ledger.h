@@ -67,7 +67,8 @@ class GatewayLedger {
   void close_page();
   void save();
   void store(const std::filesystem::path& path, const LedgerPage& page);
-  void on_answer(const std::filesystem::path& path, const Buffer& body, bool stored);
+  void on_answer(const CoordinatorClient& coordinator, const std::filesystem::path& path, const Buffer& body,
+                 bool stored);
 
   Runtime& runtime_;
   const Membership& membership_;
@@ -81,6 +82,7 @@ class GatewayLedger {
   WallTime lost_disk_ran_at_;
   /// Of the last page on disk.
   PagePlace last_place_;
+  uint64_t last_map_version_ = 0;
   std::optional<Day> last_day_;
   std::filesystem::path last_path_;
   std::optional<LedgerPage> page_;
