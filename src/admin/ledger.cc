@@ -1,5 +1,7 @@
 #include "admin/ledger.h"
 
+#include <fmt/format.h>
+
 #include <set>
 
 #include "admin/page_once.h"
