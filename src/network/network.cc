@@ -41,6 +41,15 @@ Network::Network(std::vector<Node> nodes, std::vector<Link> links, std::vector<S
     session_by_pair_.emplace(pair_key(sessions_[i].from, sessions_[i].to), i);
 }
 
+Network Network::repriced(std::span<const double> prices_per_gb) const {
+  Network network(nodes_, links_, sessions_);
+  for (size_t i = 0; i < links_.size(); ++i) {
+    network.map_prices_.push_back(map_price_per_gb(static_cast<LinkId>(i)));
+    network.links_[i].price_per_gb = prices_per_gb[i];
+  }
+  return network;
+}
+
 std::vector<std::string> Network::names(std::span<const NodeId> ids) const {
   std::vector<std::string> names(ids.size());
   std::ranges::transform(ids, names.begin(), [&](NodeId id) { return node(id).name; });

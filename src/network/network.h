@@ -111,6 +111,13 @@ class Network {
   [[nodiscard]] std::span<const LinkId> links_from(NodeId id) const { return links_from_[index(id)]; }
   [[nodiscard]] std::span<const LinkId> links_to(NodeId id) const { return links_to_[index(id)]; }
 
+  /// The same network at other prices, by link, for a planner that discounts some.
+  [[nodiscard]] Network repriced(std::span<const double> prices_per_gb) const;
+  /// The price that gateways see, even in such a network.
+  [[nodiscard]] double map_price_per_gb(LinkId id) const {
+    return map_prices_.empty() ? link(id).price_per_gb : map_prices_[index(id)];
+  }
+
   [[nodiscard]] std::vector<std::string> names(std::span<const NodeId> ids) const;
 
   [[nodiscard]] std::optional<NodeId> find_node(std::string_view name) const;
@@ -138,6 +145,7 @@ class Network {
   std::vector<Link> links_;
   std::vector<Session> sessions_;
   std::vector<Contract> contracts_;
+  std::vector<double> map_prices_;  ///< Empty unless it is repriced.
   std::vector<std::vector<LinkId>> links_from_;
   std::vector<std::vector<LinkId>> links_to_;
   /// Where each link ends, packed so that a search reads few cache lines.

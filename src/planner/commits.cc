@@ -20,12 +20,12 @@ constexpr double kFirstStep = 0.2;
 constexpr double kNearEnough = 1.001;
 
 Network at_shares(const Network& network, const CarrierShares& shares) {
-  std::vector<network::Link> links = network.links();
-  for (network::Link& link : links) {
-    if (const auto share = shares.find(carrier_of(network, link)); share != shares.end())
-      link.price_per_gb *= share->second;
+  std::vector<double> prices;
+  for (const network::Link& link : network.links()) {
+    const auto share = shares.find(carrier_of(network, link));
+    prices.push_back(link.price_per_gb * (share != shares.end() ? share->second : 1));
   }
-  return {network.nodes(), std::move(links), network.sessions()};
+  return network.repriced(prices);
 }
 
 struct Trial {

@@ -70,7 +70,10 @@ double bottleneck_mbps(const network::Network& network, const Plan& plan) {
 
 Route standby_route(const network::Network& network, const Plan& stripes) {
   const auto price = [&](const Stripe& stripe) {
-    return cost_per_gb(network, plan_of_stripes(1, {{stripe.route, 1}}));
+    double dollars = 0;
+    for (size_t hop = 1; hop < stripe.route.size(); ++hop)
+      dollars += network.map_price_per_gb(link_id(network, {stripe.route[hop - 1], stripe.route[hop]}));
+    return dollars;
   };
   return std::ranges::min_element(stripes.stripes, {}, price)->route;
 }

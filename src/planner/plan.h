@@ -70,7 +70,7 @@ double latency_ms(const network::Network& network, const Route& route);
 /// The highest payload rate that the plan's links and nodes carry on an idle network.
 double bottleneck_mbps(const network::Network& network, const Plan& plan);
 
-/// The cheapest stripe of a stripes plan: where a session on standby sends, and is reserved its whole rate.
+/// The cheapest stripe at the map's prices: where a session on standby sends, and is reserved its whole rate.
 Route standby_route(const network::Network& network, const Plan& stripes);
 
 /// A node of an acyclic plan.

@@ -18,7 +18,6 @@ def without_links(network: Workload) -> Workload:
 
 
 class PlansTest(MeshTest):
-    @known_bug("a link is planned beyond its capacity")
     def test_standby_sessions_fit_their_links_beside_an_unspent_commit(self) -> None:
         """Bank a has two cheap uplinks of 50 Mbit/s, and a wide, dear one whose carrier has the commit."""
         network = without_links(star("abc"))
