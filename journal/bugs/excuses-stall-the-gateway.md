@@ -8,6 +8,6 @@
   `find_shortfall` takes time in proportion to the links, and counts it, as does every `Budget`. The loop goes back to its input after 10 ms of timers.
 - **The same mistake elsewhere:** with the excuses gone the sound sessions were served, but the gateway still took a whole core. A refusal behind a dark carrier rests on every link into it, some 700, and each was tested five times a second for ever.
   Each failed test then walked all the records to look for suspects, and each result walked all the waiting tests. The links of refused sessions now take turns, a dear assessment is followed by a rest, and both walks are done for many results together.
-- **Tests:** `WideFaults.TwoDarkCarriersCostFewStepsAndStallNoSoundSession`, and `EventLoop.ReadsItsInputBetweenSlowTimersThatAreAllDue`.
+- **Tests:** `EventLoop.ReadsItsInputBetweenSlowTimersThatAreAllDue`, which fails on 0.7.0. `WideFaults.TwoDarkCarriersCostFewStepsAndStallNoSoundSession` bounds the steps from now on, but 0.7.0 passes it, most likely because it did not count that work. It takes 115 s there, against 7 s.
 - **Cost:** where a refusal rests on over 32 links, and their ends report no repair, one that mends only a few of them is found later: by up to 4 s at 700 links.
 - **Wrong guess:** that the excuses were all of the load. In the test's profile, suspects took 31% of what was left, the tester 22% and assessments 34%.
