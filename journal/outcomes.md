@@ -31,7 +31,7 @@ Each step hashes the number of the last stopped batch, where the design had a co
 
 - **Headers that clients send unasked** cannot be refused for an old peer, or programs written for 0.4.1 would stop. They are left out, and the answer says so.
 - **`After` passes on a stop,** also to a batch that was accepted while its predecessor was pending. So the predecessor's id is in the details. The hot folders chain every file, and one withdrawal would have voided their whole backlog, so `After-Outcome: any` asks for the order alone.
-- **A withdrawal opens a new stream** only if its batch has no outcome a second later. At once, each of many withdrawals would have doubled the channel's back-off. A question beside the stream would race the bytes that wait for a peer that is down.
+- **A withdrawal opens a new stream** (since [at once, if the batch is unsigned](bugs/verdict-fixed-when-buffered.md)) only if its batch has no outcome a second later. At once, each of many withdrawals would have doubled the channel's back-off. A question beside the stream would race the bytes that wait for a peer that is down.
 
 ## What the model missed
 

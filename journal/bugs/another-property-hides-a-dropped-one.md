@@ -6,3 +6,5 @@
 - **Fix:** it compares each name and value.
 - **Test:** `SendingFaults.AnotherPropertyDoesNotStandInForOneThatWasDropped`.
 - **Cost:** none.
+
+**A wrong guess.** The first fix compared values too. An independent tester (a model) showed that a repeat with a new `traceparent`, which the API allows, then failed. The gateway compares a repeat's values, so the command now looks only for the names.

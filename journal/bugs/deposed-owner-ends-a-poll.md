@@ -10,3 +10,5 @@ Confirming every answer would have added a round trip to each delivery.
 **Cost.** One more request inside the group for each wait that runs out.
 
 **Test.** `test_a_deposed_owner_ends_no_poll_with_nothing_newer`.
+
+**Missed at first.** An independent tester (a model) showed the same with `HEAD`, which the first fix left out. The test now polls with both.

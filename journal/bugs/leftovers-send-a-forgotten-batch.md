@@ -11,3 +11,9 @@ In an ordinary channel, a leftover goes only when the earlier ones have been sen
 **Cost.** One search of the vault for each such leftover. Staff who want only a later one must drop the earlier ones first.
 
 **Tests.** The three of `LeftoversTest` on the vault, on naming a leftover, and on the earlier ones.
+
+**What the first fix got wrong,** by an independent tester (a model), on leftovers:
+
+- It took any receipt of that id and bytes for the leftover's. A standing order repeats both, so `leftovers list` deleted the only copy of the later one. 0.7.0 had sent it. Now only a receipt at or past the leftover's number counts. An earlier one may be a namesake or the bank's own repeat, so the leftover is held until the staff name it.
+- It skipped the vault once the earlier leftovers had been dropped, though the bank's repeat may have taken their numbers. The bound now comes from all that was kept.
+- A leftover that was `After` a forgotten batch could never be sent. The vault now answers for the predecessor too. Only the tester's script shows that one.

@@ -4,6 +4,8 @@
 
 **Cause.** A batch that was not named was dropped, name and all, and a predecessor that cannot be found counts as stored.
 
-**Fix.** A resolution keeps each stopped or withdrawn batch in the chain, named or not. If its bytes are gone too, a batch that is `After` it cannot be resent.
+**Fix.** As it rewrites the chain, a resolution keeps each batch that is stopped, withdrawn, expired with no receipt, or `After` one of those, named or not. It keeps only the name, as in doubt, so damaged bytes do not matter.
 
-**Test.** `Stopping.AWithdrawnBatchThatAResolutionLeavesOutStillStopsItsRepeatAndItsSuccessor`.
+**A wrong guess.** The first fix added the withdrawn batches to those that the staff had named. A second tester (a model) got past it in four ways: a withdrawal after the list was cached, a predecessor that had expired, a chain of two steps, and damaged bytes.
+
+**Tests.** `Stopping.AWithdrawnBatchThatAResolutionLeavesOutStillStopsItsRepeatAndItsSuccessor` and `Stopping.AResolutionKeepsWhatIsWithdrawnOrExpiresDuringTheForkThoughItsBytesAreDamaged`.

@@ -70,16 +70,28 @@ struct Decision {
   bool is_resent = false;
 };
 
-/// Whether the outbox has the batches that were to be resent, and none of the others.
-Result<bool> is_carried_out(bank::Client& client, const PeerChannel& peer, const std::vector<Decision>& decisions) {
+/// Those of them that the outbox has, by id.
+Result<std::map<std::string, bank::Batch>> find_kept(bank::Client& client, const PeerChannel& peer,
+                                                     const std::vector<Decision>& decisions) {
   std::vector<std::string> ids;
   ids.reserve(decisions.size());
   for (const Decision& decision : decisions) ids.push_back(decision.id);
   RM_ASSIGN(const bank::Page page, client.find_sent(peer, ids));
-  std::map<std::string, std::string> hashes;
-  for (const bank::Batch& batch : page.batches) hashes[batch.id] = batch.sha256;
-  return std::ranges::all_of(decisions,
-                             [&](const Decision& one) { return one.is_resent == (hashes[one.id] == one.sha256); });
+  std::map<std::string, bank::Batch> kept;
+  for (const bank::Batch& batch : page.batches) kept[batch.id] = batch;
+  for (const Decision& decision : decisions) {
+    if (kept[decision.id].sha256 != decision.sha256) kept.erase(decision.id);
+  }
+  return kept;
+}
+
+/// Whether the outbox has the batches that were to be resent, and no others but stopped ones.
+Result<bool> is_carried_out(bank::Client& client, const PeerChannel& peer, const std::vector<Decision>& decisions) {
+  RM_ASSIGN(const auto kept, find_kept(client, peer, decisions));
+  return std::ranges::all_of(decisions, [&](const Decision& one) {
+    const auto batch = kept.find(one.id);
+    return batch == kept.end() ? !one.is_resent : one.is_resent || !batch->second.outcome.empty();
+  });
 }
 
 /// The client repeats a request whose answer is lost, so a refusal may be of the repeat. The gateway's state tells.
@@ -116,8 +128,10 @@ Status resolve(const ForkOptions& options) {
   }
   const json::value resend = options.resend_all ? json::value("all") : json::array(named.begin(), named.end());
   RM_TRY(carry_out(client, options.peer, resend, decisions));
-  for (const Decision& decision : decisions)
-    fmt::print("{}  {}\n", decision.is_resent ? "resending" : "dropped  ", decision.id);
+  // The gateway keeps a batch that was not named only to stop it.
+  const auto kept = find_kept(client, options.peer, decisions).value_or(std::map<std::string, bank::Batch>());
+  for (const Decision& one : decisions)
+    fmt::print("{:9}  {}\n", one.is_resent ? "resending" : kept.contains(one.id) ? "stopped" : "dropped", one.id);
   fmt::print("The session goes on from the chain of {}.\n", options.peer.peer);
   return {};
 }

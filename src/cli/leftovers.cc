@@ -33,7 +33,8 @@ struct Doubt : Leftover {
 
   std::string obstacle;  ///< To sending it.
   Knowledge knowledge = Knowledge::kUnknown;
-  bool is_stopped = false;  ///< It will never go, so no later one waits for it.
+  bool is_stopped = false;         ///< It will never go, so no later one waits for it.
+  bool follows_forgotten = false;  ///< The batch that it is `After` was delivered, but the gateway would not know it.
 
   [[nodiscard]] bool is_awaited() const { return knowledge == Knowledge::kAwaited; }
   [[nodiscard]] bool has_number() const { return knowledge >= Knowledge::kNamed; }
@@ -50,32 +51,55 @@ using Batches = std::map<std::string, bank::Batch>;
 /// What an outbox says of some leftovers.
 struct Sent {
   Batches batches;
+  /// The ids of those that only its vault has.
+  std::set<std::string> forgotten;
   /// By id, why one that it lacks may not be new to it.
   std::map<std::string, std::string_view> suspicions;
 };
 
-/// Looks among the receipts of the batches whose ids the outbox has forgotten.
-Status search_vault(bank::Client& client, const Leftover& one, Sent& sent) {
+/// The receipts of one id among the batches whose ids the outbox has forgotten, the oldest first.
+struct Vaulted {
+  std::vector<custody::Receipt> receipts;
+  bool may_lack_some = false;
+};
+
+Result<Vaulted> search_vault(bank::Client& client, const PeerChannel& to, const std::string& id) {
+  Vaulted found;
   std::string after;
   do {
     const std::string query =
-        fmt::format("/sent?bundle={:064}&id={}&after={}", 0, io::percent_encode(one.id), io::percent_encode(after));
-    RM_ASSIGN(const json::value page, client.get(bank::peer_path("archive", one.with, query), "/lines"));
+        fmt::format("/sent?bundle={:064}&id={}&after={}", 0, io::percent_encode(id), io::percent_encode(after));
+    RM_ASSIGN(const json::value page, client.get(bank::peer_path("archive", to, query), "/lines"));
     std::istringstream lines(bank::text_at(page, "/lines"));
     for (std::string line; std::getline(lines, line);) {
-      const Result<custody::Receipt> receipt = custody::parse_receipt(line);
-      if (!receipt || receipt->id != one.id || to_hex(receipt->sha256) != one.sha256) continue;
-      sent.batches[one.id] = {.id = one.id,
-                              .sha256 = one.sha256,
-                              .chain = to_hex(receipt->chain),
-                              .outcome = is_stopped(receipt->fate()) ? std::string(name_of(receipt->fate())) : ""};
-      return {};
+      if (Result<custody::Receipt> receipt = custody::parse_receipt(line); receipt && receipt->id == id)
+        found.receipts.push_back(std::move(*receipt));
     }
-    if (bank::flag_at(page, "/may_lack_some"))
-      sent.suspicions[one.id] = "the group may have delivered and forgotten it";
+    found.may_lack_some = found.may_lack_some || bank::flag_at(page, "/may_lack_some");
     after = bank::text_at(page, "/next");
     // After the unnamed channel, the pages go on to the others.
   } while (!after.empty() && after.find(':') == std::string::npos);
+  return found;
+}
+
+void note_forgotten(const custody::Receipt& receipt, Sent& sent) {
+  sent.forgotten.insert(receipt.id);
+  sent.batches[receipt.id] = {.id = receipt.id,
+                              .sha256 = to_hex(receipt.sha256),
+                              .chain = to_hex(receipt.chain),
+                              .outcome = is_stopped(receipt.fate()) ? std::string(name_of(receipt.fate())) : ""};
+}
+
+Status find_forgotten(bank::Client& client, const Leftover& one, Sent& sent) {
+  RM_ASSIGN(const Vaulted found, search_vault(client, one.with, one.id));
+  bool is_suspect = found.may_lack_some;
+  for (const custody::Receipt& receipt : found.receipts) {
+    if (to_hex(receipt.sha256) != one.sha256) continue;
+    // An earlier number is an earlier batch of that id, or the bank's own repeat after the takeover.
+    is_suspect = true;
+    if (receipt.seq >= one.seq) note_forgotten(receipt, sent);
+  }
+  if (is_suspect) sent.suspicions[one.id] = "the group may have delivered and forgotten it";
   return {};
 }
 
@@ -85,10 +109,16 @@ Result<Hashes> find_sent(bank::Client& client, std::span<const Leftover> session
   ids.erase("");
   RM_ASSIGN(const bank::Page page, client.find_sent(session.front().with, std::vector(ids.begin(), ids.end())));
   for (const bank::Batch& batch : page.batches) sent.batches[batch.id] = batch;
-  // The bank may have sent one again under the number of an earlier one.
-  const bool may_be_forgotten = page.forgotten_through >= std::ranges::min_element(session, {}, &Leftover::seq)->seq;
+  std::set<std::string> searched{""};
+  const auto lacks = [&](const std::string& id) { return !sent.batches.contains(id) && searched.insert(id).second; };
   for (const Leftover& one : session) {
-    if (may_be_forgotten && !one.id.empty() && !sent.batches.contains(one.id)) RM_TRY(search_vault(client, one, sent));
+    if (const std::string after = terms_of(one).after; page.forgotten_through > 0 && lacks(after)) {
+      RM_ASSIGN(const Vaulted found, search_vault(client, one.with, after));
+      if (!found.receipts.empty()) note_forgotten(found.receipts.back(), sent);
+    }
+    // The bank may have sent it again under the number of an earlier leftover.
+    if (page.forgotten_through >= one.first_seq && lacks(one.id)) RM_TRY(find_forgotten(client, one, sent));
+    searched.insert(one.id);
     if (page.names_as_dropped(one.sha256)) sent.suspicions[one.id] = "it was dropped when a fork was resolved";
   }
   Hashes hashes;
@@ -221,6 +251,8 @@ Result<std::vector<Doubt>> sift(const LeftoversOptions& options, bank::Client& c
       } else {
         doubts.push_back({one, "", Doubt::Knowledge::kNamed});
       }
+      if (!doubts.empty() && doubts.back().file == one.file)
+        doubts.back().follows_forgotten = outbox.forgotten.contains(terms_of(one).after);
     }
   }
   return doubts;
@@ -293,7 +325,8 @@ Status send_one(bank::Client& client, const Doubt& doubt, bool is_named) {
                                     .expires_at = terms.expires_at,
                                     .needs_predecessor = true,
                                     .was_sent_before = true};
-  const bank::Submitted submitted = client.submit(doubt.with, {&submission, 1}, terms.after);
+  const bank::Submitted submitted =
+      client.submit(doubt.with, {&submission, 1}, doubt.follows_forgotten ? "" : terms.after);
   // The fork lasts until the last of them has come.
   if (!doubt.is_awaited() || submitted.code != "forked") RM_TRY(submitted.stop);
   // The answer to a repeat does not show that its bytes were taken.

@@ -102,6 +102,8 @@ std::string explain(const json::value& session) {
   } else if (has_problem) {
     parts.emplace_back("batches wait in the spool");
   }
+  if (const uint64_t stopped = count_at(session, "/stopped_batches"); stopped > 0)
+    parts.push_back(fmt::format("{} stopped with no receipt, since the gateway started", stopped));
   const double ahead = number_at(session, "/peer_clock_ahead_seconds");
   if (ahead != 0) parts.push_back(fmt::format("its clock is out by {:+.0f} s", ahead));
   return fmt::to_string(fmt::join(parts, "; "));

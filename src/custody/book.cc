@@ -51,9 +51,13 @@ Read<bool> Book::must_stop(const Label& label, SigningTime now) const {
   const std::optional<StopTerms> terms = label.details.stop_terms();
   if (!terms) return false;
   if (terms->expires_at && now >= *terms->expires_at) return true;
-  if (terms->after.empty()) return false;
-  RM_ASSIGN(const std::optional<uint64_t> predecessor, find(terms->after));
-  return is_stopped(predecessor.value_or(0));
+  return predecessor(label).map([this](uint64_t seq) { return is_stopped(seq); });
+}
+
+Read<uint64_t> Book::predecessor(const Label& label) const {
+  const std::optional<StopTerms> terms = label.details.stop_terms();
+  if (!terms || terms->after.empty()) return 0;
+  return find(terms->after).map([](std::optional<uint64_t> seq) { return seq.value_or(0); });
 }
 
 Read<void> Book::set_fate(uint64_t seq, Fate fate) {
@@ -372,11 +376,27 @@ bool Book::forget_oldest(uint64_t count) {
   const uint64_t through = std::min(history_.base().seq + count, last_forgettable());
   if (through <= history_.base().seq) return false;
   expire(through);
-  return forget_through(through).has_value();
+  return forget_through(through);
 }
 
-Read<void> Book::forget_through(uint64_t seq) {
-  return history_.checkpoint(seq).map([this](const Checkpoint& through) { forget(through); });
+bool Book::forget_through(uint64_t seq) {
+  const Read<Checkpoint> through =
+      last_that_stops_none(seq).and_then([this](uint64_t last) { return history_.checkpoint(last); });
+  if (through && through->seq > history_.base().seq) forget(*through);
+  return through && through->seq == seq;
+}
+
+Read<uint64_t> Book::last_that_stops_none(uint64_t through) const {
+  // A batch can be stopped by one that was pending with it.
+  const uint64_t latest = std::min(last(), through + kMaxPendingStoppable);
+  if (label_format() < kStoppableLabels || receipted() >= latest) return through;
+  RM_ASSIGN(const Stops stops, history_.stops(through));
+  for (uint64_t seq = receipted() + 1; stops.last > history_.base().seq && seq <= latest; ++seq) {
+    RM_ASSIGN(const EntryPtr entry, history_.at(seq));
+    RM_ASSIGN(const uint64_t earlier, predecessor(entry->label));
+    if (is_stopped(earlier)) through = std::min(through, earlier - 1);
+  }
+  return through;
 }
 
 void Book::expire(uint64_t through) {

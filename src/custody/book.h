@@ -49,6 +49,8 @@ class Book {
   [[nodiscard]] bool is_stopped(uint64_t seq) const;
   /// Whether that batch has expired, or was put after one of these that is stopped.
   [[nodiscard]] Read<bool> must_stop(const Label& label, SigningTime now) const;
+  /// The batch whose stop would stop that one. Zero if there is none, or its name is forgotten.
+  [[nodiscard]] Read<uint64_t> predecessor(const Label& label) const;
   [[nodiscard]] uint64_t receipted() const;
   [[nodiscard]] Read<std::optional<SignedHead>> head_over(uint64_t seq) const { return history_.head_over(seq); }
   [[nodiscard]] const SignedHead* newest_head(uint64_t seq = kMaxSeq) const { return history_.newest_head(seq); }
@@ -193,7 +195,10 @@ class Book {
   Read<void> unarchive(uint64_t first);
   void count_held(const Entry& entry);
   void announce_dropping(uint64_t after, uint64_t through) const;
-  Read<void> forget_through(uint64_t seq);
+  /// False if some must stay.
+  bool forget_through(uint64_t seq);
+  /// The name of a stopped batch stays while a pending one is after it.
+  [[nodiscard]] Read<uint64_t> last_that_stops_none(uint64_t through) const;
   void thin_collections(Duration now);
   [[nodiscard]] uint64_t last_forgettable() const;
   [[nodiscard]] uint64_t collected_by(Duration time) const;

@@ -269,6 +269,8 @@ struct OutboxStats {
   uint64_t accepted_batches = 0;
   uint64_t accepted_bytes = 0;
   uint64_t receipted_bytes = 0;
+  /// Void or in doubt.
+  uint64_t stopped_batches = 0;
   WaitCounts waits;
   /// The first of those, if an earlier run delivered them. It may have counted them too.
   Tally inherited;

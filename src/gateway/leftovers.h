@@ -24,6 +24,8 @@ struct Leftover {
   /// Without the time of acceptance.
   custody::Details details;
   bool is_withdrawn = false;
+  /// Of the first batch of its session that was kept with it, though that may since have been removed.
+  uint64_t first_seq = 0;
 };
 
 /// As `group::Host::keep_leftovers`. A crash leaves all of a store's or none.

@@ -50,6 +50,8 @@ class SendChannel {
     write(std::move(frame.header), frame.bytes.size() + following);
     write(std::move(frame.bytes), following);
   }
+  /// Drops the lane's frames that have yet to leave. They are its last.
+  virtual void drop_frames(Lane /*lane*/) {}
   /// By the map.
   [[nodiscard]] virtual bool is_instant(std::string_view /*channel*/) const { return false; }
   /// Calls `task` once, just before the next new bytes leave, so that what it writes goes with them. It replaces any
@@ -70,6 +72,8 @@ class SendChannel {
   virtual void await_status(bool waiting) = 0;
   /// The stream cannot go on. `on_close` follows, and a new channel after a back-off. The session reports the cause.
   virtual void abort(std::string_view cause) = 0;
+  /// The same for a sound stream that holds what must no longer leave. The back-off is the shortest.
+  virtual void reopen(std::string_view cause) { abort(cause); }
 };
 
 /// The sending side of one session, above the transport.

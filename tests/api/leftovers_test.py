@@ -191,6 +191,17 @@ class LeftoversTest(MeshTest):
         self.assertEqual(relaymesh("leftovers", "send", "--all", *self.options[:2], "--gateway", a.url).stdout, "")
         self.assertFalse(self.file.exists())
 
+        # A later batch of the same id and bytes, such as a standing order, is not the one in the vault.
+        # Nor can it be told from a repeat, even once the leftover whose number that took has been dropped.
+        self.keep(True, {}, seq=3)
+        index = self.file.with_name("index.json")
+        [order] = json.loads(index.read_text())
+        index.write_text(json.dumps([order | {"id": "dropped", "file": "dropped", "seq": 1}, order]))
+        os.environ["RELAYMESH_TOKEN"] = a.token
+        held = relaymesh("leftovers", "send", "--all", *self.options[:2], "--gateway", a.url, check=False)
+        self.assertIn("may have delivered", held.stdout)
+        self.assertTrue(self.file.exists())
+
     def test_a_leftover_that_had_a_receipt_and_is_stopped_after_it_was_sent_is_in_doubt(self) -> None:
         lab = self.start(parallel_paths(3).set_channels("pay", "pay"), "--members", 3)
         a = lab.gateway("a.1")

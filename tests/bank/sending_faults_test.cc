@@ -809,7 +809,7 @@ TEST_F(SendingFaults, AnotherPropertyDoesNotStandInForOneThatWasDropped) {
   gateway_.receipted = 0;
   std::ofstream(at("pay")) << "100";
   Submission file{"pay", at("pay"), hash_file(at("pay")).value()};
-  file.properties = {{"uetr", "8a"}};
+  file.properties = {{"traceparent", "of a later try"}, {"uetr", "8a"}};
   ASSERT_TRUE(client_.submit(PeerChannel("peer"), {&file, 1}).stop);
   for (const std::string name : {"correlation-id", "uetr"}) {
     gateway_.tamper = [&](const io::HttpRequest&, io::HttpResponse& answer) {

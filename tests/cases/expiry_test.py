@@ -5,14 +5,12 @@ import re
 import time
 
 from channel import expiring_at, expiring_in, insist
-from known_bug import known_bug
 from nodes import clock_out_by
 from plain_mesh import INSTANT, STOPPABLE, CaseTest, star
 from waiting import awaited, moment_of, sleep_until, within
 
 
 class ExpiryTest(CaseTest):
-    @known_bug("it is signed void")
     def test_sent_before_counts_on_the_repeat_of_a_payment_that_has_not_left(self) -> None:
         """The peer may have read it on a lost disk, so its expiry leaves it in doubt. The receiver is paused."""
         mesh = self.mesh(terms=STOPPABLE).start()
@@ -31,7 +29,6 @@ class ExpiryTest(CaseTest):
         if repeat.status == 202:
             self.assertNotEqual(outcome.json()["error"], "void", "it is signed void")
 
-    @known_bug("it left after its expiry, and was stored")
     def test_a_payment_that_expires_at_the_sender_is_void_though_the_receivers_clock_is_behind(self) -> None:
         """A payment is late if either clock says so. The receiver is paused until the sender's does."""
         mesh = self.mesh(terms=STOPPABLE)
@@ -49,7 +46,6 @@ class ExpiryTest(CaseTest):
             self.assertLessEqual(moment_of(outcome.json()["sent_at"]), expiry,
                                  "it left after its expiry, and was stored")
 
-    @known_bug("the sender's receipt is dated after the expiry")
     def test_no_receipt_says_that_a_payment_was_stored_after_its_expiry(self) -> None:
         """For 2.5 s at a time the way back is lost, while payments with 0.5 s to live go on arriving."""
         mesh = self.mesh(terms=INSTANT).start()
@@ -68,7 +64,6 @@ class ExpiryTest(CaseTest):
                 self.assertLess(moment_of(receipt["stored_at"]) - moment_of(receipt["expires_at"]), 0.25,
                                 "the sender's receipt is dated after the expiry")
 
-    @known_bug("the payment after a void one was stored")
     def test_a_payment_after_a_void_one_is_void_however_long_it_waits(self) -> None:
         """A full inbox holds it up for longer than names are kept."""
         mesh = self.mesh(star(link_mbps=20, session_mbps=20), STOPPABLE)
@@ -92,7 +87,6 @@ class ExpiryTest(CaseTest):
         inbox.collect(fills.json())
         self.assertEqual(pay.outcome("payment").status, 410, "the payment after a void one was stored")
 
-    @known_bug("the payment waits behind a file that has expired")
     def test_a_file_that_expires_on_its_way_holds_up_no_later_payment(self) -> None:
         """The file would need over a minute to cross."""
         mesh = self.mesh(star(link_mbps=2, session_mbps=2), STOPPABLE).start()
@@ -106,7 +100,6 @@ class ExpiryTest(CaseTest):
         self.assertEqual(pay.look_up("payment", wait=15).status, 200,
                          "the payment waits behind a file that has expired")
 
-    @known_bug("void payments count as receipts")
     def test_status_counts_no_void_payment_as_a_receipt(self) -> None:
         """Or it speaks of them, so that a channel which delivers nothing does not look well."""
         a = self.mesh(terms=STOPPABLE).start()["a"]

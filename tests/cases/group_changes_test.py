@@ -38,12 +38,14 @@ class GroupChangesTest(CaseTest):
         for seq in range(1, 7):
             owner, began = group.roles()[0], time.time()
             with ThreadPoolExecutor() as pool:
-                poll = pool.submit(owner.channel("b").request, "GET", f"inbox/b/{seq}", wait=wait_s)
+                polls = [pool.submit(owner.channel("b").request, method, f"inbox/b/{seq}", wait=wait_s)
+                         for method in ("GET", "HEAD")]
                 time.sleep(1)
                 owner.pause()
                 mesh["b"].channel("a").deliver(f"batch-{seq}")
                 is_in_time = time.time() < began + wait_s - 0.5
                 sleep_until(began + wait_s + 1)
                 owner.resume()
-                self.assertFalse(is_in_time and poll.result().status == 204, "the poll says that nothing came")
+                for poll in polls:
+                    self.assertFalse(is_in_time and poll.result().status == 204, "the poll says that nothing came")
             group.await_rest()

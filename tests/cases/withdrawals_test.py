@@ -24,7 +24,6 @@ class WithdrawalsTest(CaseTest):
         if answer.status not in (202, 410, 504, 507):
             self.assertEqual(outcome.status, 200, f"a refused withdrawal stopped the payment: {answer.body!r}")
 
-    @known_bug("it left after its withdrawal")
     def test_a_withdrawal_stops_a_batch_that_never_left_though_the_peer_returns_at_once(self) -> None:
         """The peer must return within a second, so there are several rounds."""
         mesh = self.mesh(terms=STOPPABLE).start()
@@ -63,7 +62,6 @@ class WithdrawalsTest(CaseTest):
         # A few may lie in the links' own queues, where no gateway can reach them.
         self.assertLessEqual(late, 10, f"{late} were stored seconds after their withdrawal")
 
-    @known_bug("expired on a sound channel")
     def test_withdrawals_hold_up_no_later_payment(self) -> None:
         """Time after time, a large file is withdrawn on its way, and a payment with 5 s to live follows it."""
         mesh = self.mesh(star(link_mbps=10, session_mbps=10), INSTANT).start()

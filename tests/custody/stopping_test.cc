@@ -106,6 +106,33 @@ TEST_F(Stopping, ALargeBatchIsWithdrawnOnItsWay) {
   EXPECT_EQ(beta->inbox_stats(from_alpha).stored_bytes, 100);
 }
 
+TEST_F(Stopping, ALargeBatchThatExpiresOnItsWayIsNotSentToItsEnd) {
+  const auto expiry = custody::signing_time(time.wall_time() + 1s);
+  ASSERT_THAT(put({.id = "large", .expires_at = expiry}, content("large", 40'000'000), 0s), IsNotYet());
+  ASSERT_THAT(put("next", 0s), IsNotYet());
+  EXPECT_EQ(fate_of("large"), Fate::kVoid);
+  EXPECT_EQ(fate_of("next"), Fate::kStored);
+  EXPECT_LT(alpha->outbox_stats(to_beta).streamed_bytes, 20'000'000);
+  EXPECT_EQ(alpha->outbox_stats(to_beta).stopped_batches, 1);
+}
+
+TEST_F(Stopping, AReceiptIsDatedBeforeItsExpiryThoughStatusesWereLost) {
+  EXPECT_THAT(put("first"), HasReceipt(1));
+  channel->loses_statuses = true;
+  const std::vector<std::string> ids = numbered("payment-", 10);
+  for (const std::string& id : ids) {
+    ASSERT_THAT(put_expiring(id, 300ms), IsNotYet());
+    time.run_for(200ms);
+  }
+  channel->loses_statuses = false;
+  EXPECT_THAT(put("last"), HasReceipt(12));
+  for (const std::string& id : ids) {
+    const Receipt given = value_of(receipt(id));
+    EXPECT_EQ(proved_by(given), Fate::kStored);
+    EXPECT_LT(given.stored.time, given.details.expires_at()) << id;
+  }
+}
+
 TEST_F(Stopping, IsRefusedInAChannelThatTheMapDoesNotMark) {
   in_channel = "";
   EXPECT_THAT(put_expiring("a", 1h), IsRefused(kInvalid));
@@ -151,6 +178,28 @@ TEST_F(Stopping, AWithdrawnBatchThatAResolutionLeavesOutStillStopsItsRepeatAndIt
   time.run_for(1s);
   EXPECT_NE(fate_of("credit"), Fate::kStored);
   EXPECT_NE(value_of(put("debit")).fate(), Fate::kStored);
+}
+
+TEST_F(Stopping, AResolutionKeepsWhatIsWithdrawnOrExpiresDuringTheForkThoughItsBytesAreDamaged) {
+  kill(beta);
+  ASSERT_THAT(put_sized("debit", 5000, 0s), IsNotYet());
+  ASSERT_THAT(put({.id = "fee", .after = "debit"}, content("fee"), 0s), IsNotYet());
+  ASSERT_THAT(put({.id = "credit", .after = "fee"}, content("credit"), 0s), IsNotYet());
+  ASSERT_THAT(put_expiring("cover", 5s), IsNotYet());
+  ASSERT_THAT(put({.id = "payment", .after = "cover"}, content("payment"), 0s), IsNotYet());
+  ASSERT_THAT(put("free", 0s), IsNotYet());
+  time.run_for(10s);
+  restart(alpha);
+  restart(alpha);
+  alpha.disk.flip_a_bit(store::segment_name(1), 100);
+  restart(beta);
+  for (int round = 0; round < 3 && !alpha->fork(to_beta); ++round) connect();
+  ASSERT_TRUE(alpha->fork(to_beta));
+  std::ignore = withdraw("debit", 0s);
+  ASSERT_TRUE(resolve({"credit", "payment", "free"}));
+  EXPECT_EQ(value_of(receipt("free")).fate(), Fate::kStored);
+  for (const char* id : {"debit", "fee", "credit", "cover", "payment"})
+    EXPECT_EQ(value_of(receipt(id)).fate(), Fate::kInDoubt) << id;
 }
 
 TEST_F(Stopping, AfterALostDiskABatchThatMayHaveBeenReadIsInDoubt) {

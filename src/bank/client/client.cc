@@ -54,8 +54,9 @@ bool is_about(const PeerChannel& peer, const Submission& file, const Answer& ans
 /// A gateway of 0.6.0 or earlier ignores those headers, and a proxy may drop them and add its own.
 bool lacks_details(const Submission& file, const json::value& batch) {
   const auto is_lacking = [&](const auto& property) {
-    const std::string place = "/properties/" + property.first;
-    return !has(batch, place) || text_at(batch, place) != property.second;
+    // The gateway itself compares a repeat's values. Each try may have a place of its own in a trace.
+    const bool is_of_one_try = property.first == "traceparent" || property.first == "tracestate";
+    return !has(batch, is_of_one_try ? "/properties" : "/properties/" + property.first);
   };
   return has(batch, "/sha256") && has(batch, "/seq") &&
          (std::ranges::any_of(file.properties, is_lacking) || (file.expires_at && !has(batch, "/expires_at")));

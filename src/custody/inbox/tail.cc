@@ -196,10 +196,11 @@ void Tail::settle_later(std::function<void(const Status&)> done) {
                   }));
 }
 
-Read<void> Tail::judge_next(Passage passage) {
+Read<void> Tail::judge_next(Passage passage, SigningTime sent_at) {
   if (passage != Passage::kFirst && passage != Passage::kOfferedBefore) return {};
   const uint64_t seq = book_.last() + 1;
-  RM_ASSIGN(const bool stops, book_.must_stop(chain_.at(seq).label, signing_time(context_.runtime.wall_time())));
+  const SigningTime now = std::max(sent_at, signing_time(context_.runtime.wall_time()));
+  RM_ASSIGN(const bool stops, book_.must_stop(chain_.at(seq).label, now));
   if (stops) chain_.set_fate(seq, fate_if_stopped(passage));
   return {};
 }
@@ -207,7 +208,7 @@ Read<void> Tail::judge_next(Passage passage) {
 Status Tail::settle_through(const Sent& sent) {
   RM_TRY(check_sent(chain_.head(sent.seq), sent.signed_by));
   for (; book_.last() < sent.seq; arrivals_.pop_front()) {
-    RM_TRY(judge_next(arrivals_.front().second));
+    RM_TRY(judge_next(arrivals_.front().second, sent.signed_by.time));
     Entry& entry = chain_.at(book_.last() + 1);
     if (is_stopped(entry.label.fate)) entry.payload.reset();
     book_.append(entry.label, std::move(entry.payload));

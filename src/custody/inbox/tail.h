@@ -58,7 +58,7 @@ class Tail {
   Status check_sent(const Head& head, const Signed& sent) const;
   Status settle_through(const Sent& sent);
   /// Decides the fate of the book's next batch, unless it came with one.
-  Read<void> judge_next(Passage passage);
+  Read<void> judge_next(Passage passage, SigningTime sent_at);
   Status finish_refill(Refill& refill, const Signed& sent);
   /// A slice of them in each turn of the loop.
   void copy_names(Refill& refill);

@@ -240,7 +240,7 @@ void Sender::offer(const Progress& progress) {
 void Sender::take_progress() {
   if (!is_streaming()) return;
   const Progress& progress = link_->progress;
-  if (!link_->is_asking_for_stops && std::exchange(link_->checked.stored, progress.stored) != progress.stored)
+  if (!link_->is_asking_about_head && std::exchange(link_->checked.stored, progress.stored) != progress.stored)
     take_stored(progress);
   if (progress.mark.seq <= book_.receipted() && std::exchange(link_->checked.mark, progress.mark) != progress.mark) {
     take_mark(progress.mark);
@@ -266,11 +266,14 @@ void Sender::take_stored(const Progress& progress) {
     stats_.problem = fmt::format("no key that the map lists for {} signed its head", book_.peer());
     return;
   }
-  if (!take_fates(progress)) return;
+  if (!take_fates(progress) || !take_dates(progress)) return;
   const uint64_t counted = std::max(book_.receipted(), learned_through_);
   uint64_t bytes = book_.chain().sums(counted, seq).bytes;
-  for (const StoppedRange& range : book_.chain().stopped(counted, seq).value_or(StoppedRanges()))
+  for (const StoppedRange& range : book_.chain().stopped(counted, seq).value_or(StoppedRanges())) {
     bytes -= book_.chain().sums(range.first - 1, range.last()).bytes;
+    stats_.stopped_batches += range.count;
+  }
+  if (progress.stops.last > book_.receipted()) retract_dependants();
   count(bytes);
   for (const SignedHead& old : std::exchange(link_->old_heads, {})) {
     if (old.seq > book_.receipted()) book_.add_head(old);
@@ -352,6 +355,7 @@ void Sender::start_stream() {
   if (head.sent && head.sent->epoch != book_.epoch().value_or(head.sent->epoch))
     learned_through_ = std::max(learned_through_, head.head.seq);
   if (head.sent) link_->sent.emplace_back(head.head.seq, *head.sent);
+  link_->doubted_from_start = std::max(offered_to_others_, renumbered_through_);
   const StreamWriter::Start start{head, book_.collected() > link_->progress.mark.seq && has_mark(),
                                   std::bind_front(&Sender::passage_of, this)};
   StreamWriter& writer = link_->writer.emplace(context_, book_, link_->channel, start, stats_,
@@ -558,6 +562,8 @@ void Sender::await_status() { link_->channel.await_status(link_->progress.seq < 
 void Sender::tick() {
   if (!link_ || is_in(Phase::kAborted) || is_in(Phase::kAskingHead)) return;
   survey_again_if_due();
+  retract_expired();
+  if (is_in(Phase::kAborted)) return;
   if (link_->fetcher) {
     link_->fetcher->advance();
     link_->fetcher->recall();

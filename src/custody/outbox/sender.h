@@ -80,7 +80,7 @@ class Sender : public protocol::StreamSource {
   /// Unless it `ends_run`, another follows in the same call, and one commit serves both.
   void append(Label label, store::PayloadPtr payload, std::optional<uint64_t> sharing_key, bool ends_run = true);
   /// That batch, which may be the next to be appended, may have been offered under another number.
-  void doubt(uint64_t seq) { renumbered_through_ = std::max(renumbered_through_, seq); }
+  void doubt(uint64_t seq);
   /// Gives back the bytes of an entry that lacks them, which may end a fork. `room` is kept until they count.
   void supply(uint64_t seq, store::PayloadPtr payload, std::shared_ptr<Reservation> room = nullptr);
   void resolve(std::set<std::string> resend, Reply<void> reply);
@@ -144,6 +144,9 @@ class Sender : public protocol::StreamSource {
   void ask_for_stops(const Progress& progress, uint64_t after, StoppedRanges ranges);
   /// Of all the pending batches through this one. False if the receiver had no right to stop one.
   Read<bool> set_fates(uint64_t through, const StoppedRanges& ranges);
+  /// Whether this head may date the receipts that it gives. If it is later than a stored batch's expiry, the heads
+  /// before it are fetched first.
+  bool take_dates(const Progress& progress);
   /// They count only once the receiver's signature has been found to cover them.
   void note_fates(const History& theirs);
   /// The receiver's disk has other fates for some batches through this one than its bank has signed for. It is shown
@@ -154,6 +157,12 @@ class Sender : public protocol::StreamSource {
   [[nodiscard]] std::optional<Agreement> agreement() const;
   /// The receiver needs it to show those outcomes after a start.
   void tell_agreement();
+  /// What the stream says of this batch is no longer true, so the channel starts again: at once if no signature covers
+  /// the batch, and otherwise unless it is soon stored.
+  void retract(uint64_t seq, std::string_view change);
+  /// The receiver stops them itself, but only while it remembers the batches that they are after.
+  void retract_dependants();
+  void retract_expired();
   /// With no error.
   void reopen(const std::string& cause);
   [[nodiscard]] Passage passage_of(uint64_t seq, const Label& label) const;
@@ -296,7 +305,11 @@ class Sender : public protocol::StreamSource {
     Bytes early_status;
     std::optional<Progress> next_status;
     bool is_checking_status = false;
-    bool is_asking_for_stops = false;
+    /// About the outcomes or the dates under a head. No later head is looked at meanwhile.
+    bool is_asking_about_head = false;
+    uint64_t dated_through = 0;
+    /// The stream has had no batch through this one as a first offer.
+    uint64_t doubted_from_start = 0;
     Progress progress;
     /// The signatures that have been looked at under this map.
     Progress checked;
@@ -330,7 +343,7 @@ class Sender : public protocol::StreamSource {
     /// Of `theirs`, until the book has adopted that and holds its mark.
     std::vector<Collection> their_collections;
     bool asked_for_old_heads = false;
-    /// Those that the book lacks, up to where the stream begins. They go in just before the receiver's newest.
+    /// Those that the book lacks. They go in just before the receiver's newest.
     std::vector<SignedHead> old_heads;
     /// Waits for the receiver to hear of it, and for the survey of a chain that this bank never signed.
     std::optional<Resolution> resolution;

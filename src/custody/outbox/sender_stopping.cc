@@ -6,7 +6,7 @@ namespace relaymesh::custody {
 namespace {
 
 /// A batch that has left is soon stored, and a new stream would only hold up the others.
-constexpr Duration kWithdrawalPatience = 1s;
+constexpr Duration kRetractionPatience = 1s;
 
 }  // namespace
 
@@ -18,20 +18,54 @@ bool Sender::is_withdrawn(uint64_t seq) const {
 void Sender::withdraw(uint64_t seq) {
   if (book_.is_stopped(seq) || is_withdrawn(seq) || !unsynced_withdrawals_.insert(seq).second) return;
   std::ignore = book_.set_fate(seq, Fate::kWithdrawn);
+  fork_is_stale_ = true;
   context_.store->when_durable(numbering_.guard([this, seq] {
     if (context_.failed()) return;
     unsynced_withdrawals_.erase(seq);
-    if (!is_streaming() || link_->writer->last_begun() < seq) return;
-    context_.runtime.schedule(context_.runtime.now() + kWithdrawalPatience, link_->lifetime.guard([this, seq] {
-      if (is_streaming() && seq > link_->progress.seq) reopen(fmt::format("batch {} was withdrawn on its way", seq));
-    }));
+    retract(seq, "was withdrawn");
   }));
+}
+
+void Sender::doubt(uint64_t seq) {
+  renumbered_through_ = std::max(renumbered_through_, seq);
+  if (!is_streaming() || seq <= link_->doubted_from_start || !book_.chain().has(seq)) return;
+  const Read<EntryPtr> entry = book_.chain().at(seq);
+  if (entry && (*entry)->label.details.stop_terms()) retract(seq, "was said to have been sent before");
+}
+
+void Sender::retract(uint64_t seq, std::string_view change) {
+  if (!is_streaming() || link_->writer->last_begun() < seq) return;
+  const auto retract_now = [this, seq, cause = fmt::format("batch {} {} on its way", seq, change)] {
+    if (is_streaming() && seq > link_->progress.seq) reopen(cause);
+  };
+  if (seq > link_->writer->last_signed()) return retract_now();
+  context_.runtime.schedule(context_.runtime.now() + kRetractionPatience, link_->lifetime.guard(retract_now));
+}
+
+void Sender::retract_dependants() {
+  const auto look = [this, begun = link_->writer->last_begun()] {
+    for (uint64_t seq = std::max(link_->progress.seq, book_.receipted()) + 1; is_streaming() && seq <= begun; ++seq) {
+      const Read<EntryPtr> entry = book_.chain().at(seq);
+      if (entry && book_.is_stopped(book_.predecessor((*entry)->label).value_or(0)))
+        return reopen(fmt::format("batch {} is after one that was stopped", seq));
+    }
+  };
+  context_.runtime.schedule(context_.runtime.now() + kRetractionPatience, link_->lifetime.guard(look));
+}
+
+void Sender::retract_expired() {
+  // Only a batch that is part way, or a steady load of late ones would leave no stream long enough to deliver any.
+  if (!is_streaming() || !link_->writer->is_within_batch()) return;
+  const uint64_t seq = link_->writer->last_begun();
+  const Read<EntryPtr> entry = book_.chain().at(seq);
+  if (entry && (*entry)->label.details.stop_terms() && !brings_bytes(passage_of(seq, (*entry)->label)))
+    retract(seq, "expired");
 }
 
 void Sender::reopen(const std::string& cause) {
   enter(Phase::kAborted);
   link_->writer.reset();
-  link_->channel.abort(cause);
+  link_->channel.reopen(cause);
 }
 
 Passage Sender::passage_of(uint64_t seq, const Label& label) const {
@@ -60,8 +94,8 @@ bool Sender::take_fates(const Progress& progress) {
 
 void Sender::ask_for_stops(const Progress& progress, uint64_t after, StoppedRanges ranges) {
   const uint64_t last = std::min(progress.stops.last, progress.seq);
-  link_->is_asking_for_stops = after < last;
-  if (!link_->is_asking_for_stops) {
+  link_->is_asking_about_head = after < last;
+  if (!link_->is_asking_about_head) {
     const Read<Stops> before = book_.chain().stops(book_.receipted());
     if (!before) return;
     if (stops_after(*before, ranges) != progress.stops) return correct_receiver(book_.receipted());
@@ -100,6 +134,36 @@ Read<bool> Sender::set_fates(uint64_t through, const StoppedRanges& ranges) {
   return true;
 }
 
+bool Sender::take_dates(const Progress& progress) {
+  if (book_.label_format() < kStoppableLabels || link_->dated_through >= progress.seq) return true;
+  const auto is_misdated = [&](uint64_t seq) {
+    const Read<EntryPtr> entry = book_.chain().at(seq);
+    const std::optional<SigningTime> expiry = entry ? (*entry)->label.details.expires_at() : std::nullopt;
+    return expiry && *expiry < progress.stored.time && !is_stopped((*entry)->label.fate);
+  };
+  const uint64_t after = std::max(book_.receipted(), link_->old_heads.empty() ? 0 : link_->old_heads.back().seq);
+  uint64_t seq = after + 1;
+  while (seq < progress.seq && !is_misdated(seq)) ++seq;
+  if (seq >= progress.seq) return true;
+  link_->is_asking_about_head = true;
+  const auto answered = [this, progress, after](const std::optional<History>& theirs) {
+    link_->survey.reset();
+    if (!is_streaming()) return;
+    link_->is_asking_about_head = false;
+    link_->dated_through = progress.seq;
+    if (theirs && theirs->end().head() == book_.chain().head(progress.seq)) {
+      for (const SignedHead& head : theirs->heads_from(after + 1).value_or(std::vector<SignedHead>())) {
+        if (head.seq < progress.seq) link_->old_heads.push_back(head);
+      }
+    }
+    take_stored(progress);
+    take_progress();
+  };
+  link_->survey.emplace(context_, notary_, link_->channel,
+                        NameSurvey::Range{after, after, progress.seq, kWithinAnyTime}, answered);
+  return false;
+}
+
 void Sender::note_fates(const History& theirs) {
   if (book_.label_format() < kStoppableLabels || theirs.last() > book_.last()) return;
   for (uint64_t seq = std::max(book_.receipted(), theirs.base().seq) + 1; seq <= theirs.last(); ++seq) {
@@ -134,7 +198,7 @@ void Sender::tell_agreement() {
 }
 
 void Sender::correct_receiver(uint64_t through) {
-  link_->is_asking_for_stops = true;
+  link_->is_asking_about_head = true;
   // It can differ only in the last batches that it took, whose heads the sender never heard.
   const uint64_t after = std::max(book_.chain().base().seq, through - std::min(through, kMostBatchesInStopsQuestion));
   link_->channel.ask(encode(StopsQuestion{after, through}), protocol::kMaxAnswerBytes, [=, this](ByteView answer) {

@@ -326,6 +326,7 @@ Read<std::optional<Record>> StreamWriter::next_record() {
   if (std::exchange(owes_signature_, false) || run_ends) {
     book_.hold_names(false);
     run_weight_ = 0;
+    signed_seq_ = seq_;
     RM_ASSIGN(const Head head, chain.head(seq_));
     return SentRecord{sign_(head), is_awaited_ && seq_ == allowed_};
   }

@@ -34,6 +34,9 @@ class StreamWriter {
   void allow(uint64_t seq, bool is_awaited = false);
   void pump();
   [[nodiscard]] uint64_t last_begun() const { return seq_; }
+  [[nodiscard]] uint64_t last_signed() const { return signed_seq_; }
+  /// Whether some of the last begun batch's bytes have yet to be written.
+  [[nodiscard]] bool is_within_batch() const { return payload_ && !is_returning_; }
 
  private:
   /// Records, and perhaps one chunk after them.
@@ -114,6 +117,7 @@ class StreamWriter {
   bool is_awaited_ = false;
   /// The last batch that has been begun.
   uint64_t seq_;
+  uint64_t signed_seq_ = seq_;
   /// The receiver has lost the heads in (after, through].
   uint64_t old_heads_after_;
   uint64_t old_heads_through_;

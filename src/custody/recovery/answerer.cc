@@ -54,15 +54,20 @@ Read<NamesAnswer> answer_from(const Names& chain, const Source& source, const st
   NamesAnswer answer;
   RM_ASSIGN(answer.start, checkpoint_of(chain, seq));
   RM_ASSIGN(SignedHead next, head_over(seq + 1));
+  // Of the stored batches since the last head in the answer. A later head must not date their receipts.
+  SigningTime first_expiry = SigningTime::max();
   for (size_t bytes = kMaxRecordBytes; seq < std::min(question.through, chain.last());) {
     RM_ASSIGN(Label label, label_of(chain, ++seq));
     bytes += label.id.size() + label.name.size() + label.details.more.size() + kLabelBytesBesideNames;
     if (bytes > protocol::kMaxAnswerBytes) break;
+    if (!is_stopped(label.fate))
+      first_expiry = std::min(first_expiry, label.details.expires_at().value_or(first_expiry));
     answer.labels.push_back(std::move(label));
     if (next.seq != seq) continue;
     const SignedHead head = next;
     RM_ASSIGN(next, head_over(seq + 1));
-    if (!head.sent || (next.sent && stored_in_one_second(head, next))) continue;
+    if (!head.sent || (next.sent && stored_in_one_second(head, next) && next.stored.time <= first_expiry)) continue;
+    first_expiry = SigningTime::max();
     answer.heads.push_back(head);
     bytes += kMostHeadBytes;
   }

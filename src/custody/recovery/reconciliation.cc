@@ -213,8 +213,10 @@ Read<uint64_t> Reconciliation::adopt(OutboxBook& ours, const store::Store& store
   const uint64_t furthest = std::max(ours.last(), theirs_.last());
   for (const Leftover& leftover : leftovers_) {
     const Entry& entry = leftover.entry;
-    if (!leftover.in_doubt || (leftover.can_resend && resend.contains(entry.label.id))) {
+    RM_ASSIGN(const std::optional<uint64_t> namesake, theirs_.find(entry.label.id));
+    if (!leftover.in_doubt || (namesake <= agreed_ && resend.contains(entry.label.id))) {
       renumbered.push_back(entry);
+      if (!leftover.can_resend) renumbered.back().payload.reset();
     } else {
       ours.note_dropped({entry.info(leftover.seq), last}, furthest);
     }

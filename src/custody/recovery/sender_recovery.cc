@@ -16,15 +16,30 @@ constexpr uint64_t kMostUncollectedNames = 16'000'000;
 constexpr Duration kLeastSurveyInterval = 10s;
 
 Outcome<void> check_resend(const Fork& fork, std::set<std::string> resend) {
-  std::set<std::string> stopped_and_lost;
   for (const Doubt& doubt : fork.in_doubt) {
-    if (!doubt.can_resend && doubt.batch.fate != Fate::kStored) stopped_and_lost.insert(doubt.batch.id);
-    if (!doubt.can_resend || resend.erase(doubt.batch.id) == 0 || doubt.batch.fate != Fate::kStored) continue;
-    if (const auto terms = doubt.batch.details.stop_terms(); terms && stopped_and_lost.contains(terms->after))
-      return refuse(Code::kInvalid, "{:?} is After {:?}, which was stopped", doubt.batch.id, terms->after);
+    if (doubt.can_resend) resend.erase(doubt.batch.id);
   }
   if (resend.empty()) return {};
   return refuse(Code::kInvalid, "{:?} is not a batch in doubt that can be sent again", *resend.begin());
+}
+
+/// The ids of the batches in doubt that are stopped, or must be. A resolution keeps them, even with no bytes. Dropped,
+/// they would be forgotten, and would stop neither their own repeats nor the batches that are after them.
+std::set<std::string> stopped_in(const Fork& fork, const Book& book, WallTime now) {
+  std::set<std::string> ids;
+  for (const Doubt& doubt : fork.in_doubt) {
+    const std::optional<StopTerms> terms = doubt.batch.details.stop_terms();
+    if (!terms || doubt.had_receipt) continue;
+    if (doubt.batch.fate != Fate::kStored || ids.contains(terms->after) ||
+        book.must_stop({.details = doubt.batch.details}, signing_time(now)).value_or(false))
+      ids.insert(doubt.batch.id);
+  }
+  return ids;
+}
+
+std::set<std::string> both(std::set<std::string> some, const std::set<std::string>& more) {
+  some.insert(more.begin(), more.end());
+  return some;
 }
 
 bool awaits_only_old_batches(const ChainComparison& chains) {
@@ -365,11 +380,8 @@ void Sender::resolve(std::set<std::string> resend, Reply<void> reply) {
   if (awaits_old_batches()) return reply(refuse(Code::kForked, "there is nothing to resolve: {}", listed->reason));
   if (const Outcome<void> writable = context_.check_disk(); !writable) return reply(writable);
   if (const Outcome<void> valid = check_resend(*listed, resend); !valid) return reply(valid);
-  // Dropped, it would be forgotten. It must go on stopping its own repeats, and the batches that are After it.
-  for (const Doubt& doubt : listed->in_doubt) {
-    if (doubt.can_resend && doubt.batch.fate != Fate::kStored) resend.insert(doubt.batch.id);
-  }
-  book_.set_drop_list(book_.drop_list().with(*listed, resend, forgotten()));
+  const std::set<std::string> kept = both(resend, stopped_in(*listed, book_, context_.runtime.wall_time()));
+  book_.set_drop_list(book_.drop_list().with(*listed, kept, forgotten()));
   link_->resolution = {std::move(resend), std::move(reply)};
   announce_resolution();
 }
@@ -425,10 +437,16 @@ void Sender::adopt(const Reconciliation& reconciliation, const std::set<std::str
   if (const OutboxBook::LastEnd end = book_.last_end(); end.version > 0 && book_.last() <= end.sent)
     book_.set_last_end({end.version, std::max(end.sent, link_->head.head.seq)});
   // More may have come into doubt since the announcement.
-  if (reconciliation.has_doubts())
-    book_.set_drop_list(book_.drop_list().with(reconciliation.fork().value_or(Fork{}), resend, forgotten()));
-  const Read<uint64_t> agreed = reconciliation.adopt(book_, *context_.store, resend);
+  const Fork doubts = reconciliation.has_doubts() ? reconciliation.fork().value_or(Fork{}) : Fork{};
+  const std::set<std::string> stopped = stopped_in(doubts, book_, context_.runtime.wall_time());
+  const std::set<std::string> kept = both(resend, stopped);
+  if (reconciliation.has_doubts()) book_.set_drop_list(book_.drop_list().with(doubts, kept, forgotten()));
+  const Read<uint64_t> agreed = reconciliation.adopt(book_, *context_.store, kept);
   if (!agreed) return;
+  for (const std::string& id : stopped) {
+    const uint64_t seq = book_.find(id).value_or(std::nullopt).value_or(0);
+    if (seq > link_->head.head.seq && !book_.is_stopped(seq)) std::ignore = book_.set_fate(seq, Fate::kInDoubt);
+  }
   durable_ = std::min(durable_, *agreed);
   tide_.fall_to(durable_);
   if (uses_up_theirs) link_->theirs.reset();

@@ -44,7 +44,7 @@ class ByPeer {
     std::array<double, custody::WaitCounts::kBounds.size()> bounds{};
     std::ranges::transform(custody::WaitCounts::kBounds, bounds.begin(),
                            [](Duration wait) { return to_seconds(wait); });
-    metrics_.histogram("outbox_receipt_wait_seconds", "From accepting a batch to having its receipt.", bounds,
+    metrics_.histogram("outbox_receipt_wait_seconds", "From accepting a batch to having its outcome.", bounds,
                        waits.batches, waits.seconds, {{"channel", channel}});
   }
 
@@ -136,6 +136,7 @@ void write_outbox(ByPeer& metrics, const Gateway& gateway, const ChannelId& to) 
   outbox.sum("outbox_catching_up", "1 while the sender has not compared chains since its start.", stats.catching_up);
   outbox.sum("outbox_accepted_batches_total", "Batches accepted.", stats.accepted_batches);
   outbox.sum("outbox_accepted_bytes_total", "Bytes of the batches accepted.", stats.accepted_bytes);
+  outbox.sum("outbox_stopped_batches_total", "Batches that ended void or in doubt.", stats.stopped_batches);
   outbox.own("outbox_receipted_bytes_total", "Bytes of the batches that got a receipt.", stats.receipted_bytes,
              stats.last_seq > stats.receipted_seq);
   outbox.own("outbox_oldest_sent_bytes", "How much has left of the oldest pending batch, while it is being sent.",

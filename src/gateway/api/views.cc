@@ -56,6 +56,7 @@ json::object outbox_view(const ApiState& api, const protocol::SessionReport& rep
           {"batches_to_fetch", outbox.batches_to_fetch},
           {"spool_bytes", outbox.stored_bytes},
           {"receipted_bytes", outbox.receipted_bytes},
+          {"stopped_batches", outbox.stopped_batches},
           {"compression", custody::kCompressionNames[static_cast<size_t>(outbox.compression)]},
           {"compression_limited_by_peer",
            outbox.streamed_bytes > 0 &&

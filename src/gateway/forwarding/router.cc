@@ -57,7 +57,7 @@ struct Router::Trip {
   [[nodiscard]] bool has_waited_in_vain(Instant now) const {
     const io::HttpRequest& asked = request.exchange->request();
     const Instant end = began + parse_wait(asked, 0s).value_or(0s);
-    return asked.method == "GET" && attempt_began < end && now >= end;
+    return (asked.method == "GET" || asked.method == "HEAD") && attempt_began < end && now >= end;
   }
 
   /// With what is left of its `wait`, which for an upload begins at the end of its body.

@@ -65,7 +65,13 @@ class Multiplexer::SendLane final : public SendChannel {
     if (!stream_.is_shared) return stream_.transport.abort(cause);
     state_ = LaneNews::State::kAborted;
     lifetime_.renew();
+    stream_.transport.drop_frames(number_);
     owner_.tend_timer_.set_within(0us);
+  }
+  void reopen(std::string_view cause) override {
+    if (!stream_.is_shared) return stream_.transport.reopen(cause);
+    owner_.channels_.at(channel_).rest.reset();
+    abort(cause);
   }
 
   [[nodiscard]] Lane number() const { return number_; }

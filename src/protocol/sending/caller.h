@@ -65,6 +65,11 @@ class Caller {
   void restart();
   /// The same, but not inside this call, and with a wait that doubles while aborts go on.
   void abort(std::string_view cause);
+  /// With the shortest wait, since nothing has failed.
+  void reopen(std::string_view cause) {
+    aborted_.reset();
+    abort(cause);
+  }
   void on_new_map();
 
   /// A generation has left, and acknowledgements will follow.

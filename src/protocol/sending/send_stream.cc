@@ -37,6 +37,13 @@ void Unsent::append_frame(Lane lane, Rope frame, bool is_instant) {
   frames_.emplace(queue.last_turn, std::pair(lane, std::move(frame)));
 }
 
+void Unsent::drop_frames(Lane lane) {
+  const auto queue = queues_.extract(lane);
+  if (!queue) return;
+  frame_bytes_ -= queue.mapped().bytes;
+  std::erase_if(frames_, [lane](const auto& frame) { return frame.second.first == lane; });
+}
+
 Rope Unsent::take(size_t bytes) {
   if (placed_.size() < bytes && instant_.size() > 0) {
     const Rope instant = instant_.take(std::min(bytes - placed_.size(), instant_.size()));

@@ -36,6 +36,8 @@ class Unsent {
     placed_.append(std::move(bytes));
   }
   void append_frame(Lane lane, Rope frame, bool is_instant = false);
+  /// Those that wait for their turns, which are the lane's last.
+  void drop_frames(Lane lane);
   Rope take(size_t bytes);
 
   [[nodiscard]] size_t size() const { return placed_.size() + instant_.size() + frame_bytes_; }
@@ -112,6 +114,7 @@ class SendStream {
  public:
   void write(Buffer bytes, uint64_t following, Instant now);
   void write_frame(LaneFrame frame, uint64_t following, Instant now);
+  void drop_frames(Lane lane) { unsent_.drop_frames(lane); }
 
   [[nodiscard]] size_t room_in(Lane lane, size_t most_bytes) const { return unsent_.room_in(lane, most_bytes); }
   [[nodiscard]] size_t unsent_bytes() const { return unsent_.size(); }

@@ -126,6 +126,11 @@ void Transmitter::write_frame(LaneFrame frame, uint64_t following) {
   wake();
 }
 
+void Transmitter::drop_frames(Lane lane) {
+  stream_.drop_frames(lane);
+  unsent_.hold(stream_.unsent_bytes());
+}
+
 bool Transmitter::before_leaving(const Task& task) {
   before_leaving_ = task;
   return true;

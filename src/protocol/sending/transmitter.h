@@ -47,6 +47,7 @@ class Transmitter final : public SendChannel {
   void write(Buffer bytes, uint64_t following) override;
   [[nodiscard]] size_t room_in(Lane lane) const override;
   void write_frame(LaneFrame frame, uint64_t following) override;
+  void drop_frames(Lane lane) override;
   [[nodiscard]] bool is_instant(std::string_view channel) const override {
     return session_.book->session().is_instant(channel);
   }
@@ -56,6 +57,7 @@ class Transmitter final : public SendChannel {
   void fetch(Bytes question, size_t answer_bytes, std::function<void(ByteView answer)> answered) override;
   void await_status(bool waiting) override;
   void abort(std::string_view cause) override { caller_.abort(cause); }
+  void reopen(std::string_view cause) override { caller_.reopen(cause); }
 
  private:
   void note_write(size_t bytes, uint64_t following, bool is_instant = false);

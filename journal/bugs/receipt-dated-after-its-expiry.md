@@ -1,0 +1,11 @@
+# A receipt said that a payment was stored after its expiry
+
+**Found by** an independent tester (a model), on expiry and withdrawals. The way back was lost for 2.5 s, and the sender's receipts then had the time of the first head that came through.
+
+**Cause.** A status carries only the newest head, and that dates every batch under it.
+
+**Fix.** If a head is later than the expiry of a stored batch under it, the sender first fetches the receiver's earlier heads, as it does on a new channel. The receiver's thinning to one head a second now keeps any that an expiry needs. A receiver of 0.7.0 still thins them, so its dates can be up to a second late.
+
+**Cost.** A round trip for those receipts, and nothing otherwise.
+
+**Tests.** `test_no_receipt_says_that_a_payment_was_stored_after_its_expiry` and `Stopping.AReceiptIsDatedBeforeItsExpiryThoughStatusesWereLost`.
