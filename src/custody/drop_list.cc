@@ -27,7 +27,7 @@ DropList DropList::with(const Fork& fork, const std::set<std::string>& resend, u
   DropList next = has_lapsed(forgotten) ? DropList() : *this;
   next.version_ = version_;
   for (const Doubt& doubt : fork.in_doubt) {
-    if (resend.contains(doubt.batch.id)) continue;
+    if ((doubt.can_resend || doubt.batch.details.stop_terms()) && resend.contains(doubt.batch.id)) continue;
     next.version_ = std::min(version_ + 1, kMaxSeq);
     next.until_ = std::max({next.until_, fork.in_doubt.back().batch.seq, fork.receiver_seq});
     if (!next.has_overflowed_) next.fingerprints_.insert(drop_fingerprint(doubt.batch.id, doubt.batch.sha256));

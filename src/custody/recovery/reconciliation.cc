@@ -214,7 +214,9 @@ Read<uint64_t> Reconciliation::adopt(OutboxBook& ours, const store::Store& store
   for (const Leftover& leftover : leftovers_) {
     const Entry& entry = leftover.entry;
     RM_ASSIGN(const std::optional<uint64_t> namesake, theirs_.find(entry.label.id));
-    if (!leftover.in_doubt || (namesake <= agreed_ && resend.contains(entry.label.id))) {
+    RM_ASSIGN(const std::optional<uint64_t> latest, ours.find(entry.label.id));
+    const bool can_stay_stopped = entry.label.details.stop_terms() && namesake <= agreed_ && latest == leftover.seq;
+    if (!leftover.in_doubt || ((leftover.can_resend || can_stay_stopped) && resend.contains(entry.label.id))) {
       renumbered.push_back(entry);
       if (!leftover.can_resend) renumbered.back().payload.reset();
     } else {

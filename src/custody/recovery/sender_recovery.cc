@@ -29,6 +29,8 @@ std::set<std::string> stopped_in(const Fork& fork, const Book& book, WallTime no
   std::set<std::string> ids;
   for (const Doubt& doubt : fork.in_doubt) {
     const std::optional<StopTerms> terms = doubt.batch.details.stop_terms();
+    // An id stands for the latest batch that has it.
+    ids.erase(doubt.batch.id);
     if (!terms || doubt.had_receipt) continue;
     if (doubt.batch.fate != Fate::kStored || ids.contains(terms->after) ||
         book.must_stop({.details = doubt.batch.details}, signing_time(now)).value_or(false))
