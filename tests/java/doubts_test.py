@@ -81,6 +81,23 @@ class ReaderTest(DoubtsTest):
             self.check_asks(bridge, "batches 2 to 3 are collected")
             bridge.start("--again")
 
+    def test_a_restored_question_is_not_answered_by_the_bridges_own_collection(self) -> None:
+        bridge = Bridge(self, "in", self.b, self.hub)
+        self.deliver("first")
+        self.stop(bridge)
+        self.send("payment", b"")
+        self.claim_as("another", 2)
+        bridge.start()
+        self.check_asks(bridge, "batches 2 to 2 from bank-a are not collected")
+        self.hub.back_up()
+        bridge.start("--again")
+        self.await_collected(2)
+        self.stop(bridge)
+        self.hub.restore()
+        self.send("next", b"")
+        bridge.start()
+        self.check_asks(bridge, "batches 2 to 2 are collected")
+
     def test_a_claim_that_a_restored_broker_has_forgotten_is_held(self) -> None:
         bridge = Bridge(self, "in", self.b, self.hub, name="bridge")
         self.deliver("first")

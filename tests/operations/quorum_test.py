@@ -69,7 +69,8 @@ class QuorumTest(MeshTest):
         new = self.public["d"] + relaymesh("key", "new", self.desk / "e").stdout + "threshold 2\n"
         old_file = ("--operator-key", self.desk / "abc")
         for first, words in (("a", old_file), ("d", ()), ("d", old_file)):
-            self.sign(first, "--start-over")
+            # By the file of the first keys, "a" alone would rule again.
+            self.sign(first, "--start-over", *(["--accept-weaker"] if first == "a" else []))
             done = self.countersign("e", *words)
             self.assertEqual(done.stderr, "")
             self.assertRegex(done.stdout, "(?s)STARTS OVER(?!.*not ready)")

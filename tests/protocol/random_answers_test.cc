@@ -275,6 +275,16 @@ TEST(RareAnswers, AreLastingRefusalsForRelaysThatRewrite) {
       "a late 422", [] { Trial(148, true).end_with_failed_relays(); }, KnownBug::kByChance);
 }
 
+TEST(RareAnswers, AreNoAcceptanceOnARoundThatCrossesRewritersByChance) {
+  known_bug(
+      "a wrong 202", [] { Trial(820021, true).end_with_failed_relays(); }, KnownBug::kByChance);
+}
+
+TEST(RareAnswers, AreNoRefusalBesideRewritersThatLeaveTheCutWhole) {
+  known_bug(
+      "a wrong refusal", [] { Trial(823008, true).end_with_failed_relays(); }, KnownBug::kByChance);
+}
+
 TEST(RareAnswers, AreNoAcceptanceAfterACheckThatRanOutOfTime) { Trial(232114).end_with_failed_relays(); }
 
 TEST(RareAnswers, AreNoAcceptanceOnAThinMapForAFailureThatHasJustEnded) { Trial(303998).end_with_failed_relays(); }

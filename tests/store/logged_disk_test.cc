@@ -173,7 +173,9 @@ TEST_F(Logged, NoFailedSyncOrWriteThenAKillAndAPowerLossLosesWhatWasConfirmed) {
     if (const Result<DiskPtr> logged = mount()) std::ignore = Committer::run(**logged, 36, confirmed);
     disk.fail_sync(UINT64_MAX);
     disk.fail_write(UINT64_MAX);
-    if (seed % 4 < 2) ASSERT_TRUE(mount()) << seed;
+    if (seed % 4 < 2) {
+      ASSERT_TRUE(mount()) << seed;
+    }
     disk.lose_power();
     ASSERT_EQ(loss_on(*mount().value(), confirmed), "") << seed;
   }

@@ -112,7 +112,7 @@ final class Inbound implements Bridge.Direction {
     Lease.Grant grant = lease.grant();
     long collected = inbox.collectedThrough();
     Position start = mark.position;
-    if (start == null || haveStaffCollected(mark, collected)) start = lease.start(true);
+    if (start == null || haveStaffCollected(mark, collected, grant)) start = lease.start(true);
     if (mark.position != null) mark.position = start;
 
     long doubted = mark.position == null ? lease.doubtedThrough() : 0;
@@ -134,9 +134,13 @@ final class Inbound implements Bridge.Direction {
     return null;
   }
 
-  /** They answer a question about uncollected batches by collecting those that the bank has. */
-  private static boolean haveStaffCollected(Bookmark mark, long collected) {
-    return mark.question != null && mark.question.collected() <= mark.position.seq()
+  /**
+   * They answer a question about uncollected batches by collecting those that the bank has. A new stamp shows that a
+   * bridge has claimed since, for a broker that has then gone back.
+   */
+  private static boolean haveStaffCollected(Bookmark mark, long collected, Lease.Grant grant) {
+    return mark.question != null && grant.claimedStamp() == mark.question.claimedStamp()
+        && mark.question.collected() <= mark.position.seq()
         && mark.position.seq() < collected && collected <= mark.question.through();
   }
 
