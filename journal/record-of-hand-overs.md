@@ -43,7 +43,7 @@ After a kill the markers are exact, and one file is in doubt at most. After lost
 | `boot_id` | It misses a volume that fails and is mounted again |
 | None: always doubt the run | Every kill would doubt up to 64 |
 | A file in `/dev/shm` | It is litter, and each container has its own |
-| The mount's id | It changes with each container and each start of a sandboxed unit. It is the fallback |
+| The mount's id | It changes with each container and each start of a sandboxed unit. It is the fallback, except [in memory](bugs/kill-in-a-sandbox-doubts-a-run.md) |
 | The inode number of the file system's entry in sysfs | Chosen. The entry is made when the kernel first mounts the volume, and is the same in every namespace |
 
 sshfs cannot sync a folder. A loss of power at its server, under a client that reconnects, is therefore unseen, and was not tried.

@@ -65,8 +65,8 @@ It also refused a reader that asked just after the sending bank had its receipt,
 ## What it costs
 
 - A restart during a peer's outage stops that peer's collector until `files take-over`. So does an inbox's very first claim in an outage.
-- After a restart, any collector but the last has the uncollected batches in doubt.
-- In a stoppable channel, what was in flight at a crash waits for the sender. Each commit of receipts there is followed by one small question, and the receiver stores it within 100 ms.
+- After a restart, any collector but the last has the uncollected batches in doubt. So has the last, if it has lost its position.
+- In a stoppable channel, what was in flight at a crash waits for the sender. That includes the last 10 s, since [agreements are paced](bugs/agreements-raise-the-bill.md).
 
 Real processes on five cores of a shared machine, with three relays on loopback. The two programs ran in turn, three times each, and these are each run's medians.
 
@@ -77,7 +77,7 @@ Real processes on five cores of a shared machine, with three relays on loopback.
 | An inbox's very first claim, once | 14, 19, 14 ms | 29, 29, 29 ms |
 | A receipt in a stoppable channel, of 300 payments one after another | 3.1, 2.8, 2.8 ms | 2.8, 3.0, 3.1 ms |
 
-The slowest claim after a start took 0.96 s in both. We did not measure what the agreements add to the bill.
+The slowest claim after a start took 0.96 s in both.
 
 ## What no design can do
 

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "bank/client/file_names.h"
+#include "bank/client/volume.h"
 #include "bank/fake_gateway.h"
 #include "bank/flaky_share.h"
 #include "bank/folder_contents.h"
@@ -941,9 +942,27 @@ TEST_F(CollectorVolume, APathThatSeemsUnprintedIsInDoubtOnceItsVolumeIsMountedAn
     before_announcing_ = []() -> Status { throw Kill(); };
     EXPECT_THROW(run(), Kill);
     before_announcing_ = nullptr;
-    ASSERT_EQ(::mount(root_.c_str(), root_.c_str(), nullptr, MS_BIND, nullptr), 0);
+    const std::string before = mounting_of(root_);
+    const ScratchFolder copy;
+    fs::copy(root_, copy.path(), fs::copy_options::recursive);
+    ASSERT_EQ(::mount("none", root_.c_str(), "tmpfs", 0, nullptr), 0);
+    fs::copy(copy.path(), root_, fs::copy_options::recursive);
+    EXPECT_NE(mounting_of(root_), before);
     EXPECT_THAT(run(), HasSubstr("may have had 000000000001-a"));
     EXPECT_THAT(announced_, IsEmpty());
+  });
+}
+
+TEST_F(CollectorVolume, AKillIsNoFailedVolumeThoughTheNextRunHasItsOwnMounts) {
+  on_volume("", [this] {
+    struct Kill {};
+    gateway_.inbox = {{"a", "one"}};
+    before_announcing_ = []() -> Status { throw Kill(); };
+    EXPECT_THROW(run(), Kill);
+    before_announcing_ = nullptr;
+    ASSERT_EQ(::mount(root_.c_str(), root_.c_str(), nullptr, MS_BIND, nullptr), 0);
+    run();
+    EXPECT_THAT(announced_, ElementsAre("000000000001-a"));
   });
 }
 

@@ -176,7 +176,9 @@ TEST_F(CollectorLeases, RestartsGiveAnotherCollectorADoubtAndTheLastNone) {
   connect();
   put_all({"e"});
   EXPECT_EQ(hand_over("second", 0).through, 4);
-  const LeaseGrant grant = take("first");
+  const custody::LeaseRequest with_position{.collector = "first", .term = kTerm, .through = 0, .stamp = 7};
+  const auto grant =
+      std::get<LeaseGrant>(await<Taken>([&](auto reply) { lease().take(with_position, reply); }).value());
   EXPECT_EQ(grant.others.through, 0);
   EXPECT_EQ(grant.lost_through, 0);
 }

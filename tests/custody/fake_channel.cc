@@ -37,6 +37,7 @@ void FakeChannel::write(Buffer bytes, uint64_t following) {
 }
 
 void FakeChannel::ask(Bytes question, size_t most_bytes, std::function<void(ByteView)> answered) {
+  ++questions;
   if (loses_questions) return;
   const bool is_in_lane = protocol::is_about_lanes(question);
   RM_CHECK(++open_questions_ <= 16 * (is_in_lane ? kMaxChannels + 1 : 1) &&

@@ -40,6 +40,7 @@ class FakeChannel : public protocol::SendChannel, public protocol::ReceiveChanne
   std::optional<std::string> aborted;
   bool awaits_status = false;
   uint64_t hurries = 0;
+  uint64_t questions = 0;
   uint64_t awaited_statuses = 0;
   uint64_t stream_bytes = 0;
   uint64_t answer_bytes = 0;

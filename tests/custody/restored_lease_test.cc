@@ -49,6 +49,26 @@ TEST_F(RestoredStore, GivesItsLastCollectorNoDoubtAndHoldsItOnlyUntilTheSenderIs
   EXPECT_FALSE(is_held("only"));
 }
 
+TEST_F(RestoredStore, TellsItsLastCollectorWhatItMayHaveHadIfThatHasLostItsPosition) {
+  hand_over("only", 1);
+  restore_after_a_later_batch_is_handed_over_by("only");
+  EXPECT_EQ(take("only").lost_through, 4);
+  let_the_sender_return();
+  EXPECT_EQ(take("only").lost_through, 5);
+}
+
+TEST_F(RestoredStore, TellsTheHolderOfAnOpenLeaseWhatItMayHaveHadIfThatHasLostItsPosition) {
+  const LeaseId only{take("only").number, "only"};
+  ASSERT_TRUE(claim(only, 1));
+  const auto backup = back_up();
+  ASSERT_TRUE(claim(only, 4));
+  go_back_to(backup);
+  EXPECT_EQ(take("only").lost_through, 4);
+  restart(beta);
+  connect();
+  EXPECT_EQ(take("only").lost_through, 4);
+}
+
 TEST_F(RestoredStore, LetsTheStaffGoOnWithoutTheSenderUntilTheNextStart) {
   hand_over("only", 1);
   restore_while_the_sender_is_away(back_up());

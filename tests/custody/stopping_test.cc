@@ -373,6 +373,41 @@ TEST_F(UnheardOutcome, ThatTheSenderHasJustHeardIsWaitedForAndNotRefused) {
   EXPECT_TRUE(proof);
 }
 
+TEST_F(UnheardOutcome, IsWithheldByADiskThatMissedTheEndUntilItsStaffHaveComparedReceipts) {
+  const SimulatedDisk::Image unheard = stop_and_then_store();
+  channel.reset();
+  set_sessions({});
+  restart(beta, unheard);
+  expect_withheld();
+  EXPECT_THAT(get(2).error().message, HasSubstr("statement from"));
+  ASSERT_TRUE(
+      await<std::string>([&](auto reply) { beta->final_statement(from_alpha, custody::Side::kInbox, 3, reply); }));
+  restart(beta);
+  EXPECT_EQ(value_of(get(3)).info.id, "next");
+}
+
+TEST_F(UnheardOutcome, IsShownAfterARestartByTheDiskThatSawItsChannelEnd) {
+  channel.reset();
+  put("pay", 0s).value();
+  deliver_unheard(2);
+  set_sessions({});
+  time.run_for(2s);
+  restart(beta);
+  EXPECT_EQ(value_of(get(2)).info.id, "pay");
+}
+
+TEST_F(Stopping, ADiskWithNoAgreementAsFrom070ShowsAChannelThatEndedWhileItWasDown) {
+  channel->loses_statuses = true;
+  put("pay", 0s).value();
+  time.run_for(1s);
+  channel.reset();
+  kill(beta);
+  set_sessions({});
+  ASSERT_TRUE(start(beta));
+  EXPECT_EQ(value_of(get(1)).info.id, "pay");
+  EXPECT_TRUE(collect(1));
+}
+
 TEST_F(UnheardOutcome, IsShownOnTheStaffsWord) {
   channel.reset();
   put("pay", 0s).value();
@@ -396,6 +431,28 @@ TEST_F(UnheardOutcome, IsShownAfterAFailoverButNotAfterATakeover) {
   beta.options.era = custody::Era{2, true};
   restart(beta);
   expect_withheld();
+}
+
+TEST_F(Stopping, PaymentsDoNotEachCostAQuestionAndTheLastIsStillAgreed) {
+  const uint64_t before = channel->questions;
+  for (const std::string& id : numbered("pay-", 100)) {
+    put_all({id});
+    time.run_for(200ms);
+  }
+  EXPECT_LE(channel->questions - before, 20);
+  time.run_for(12s);
+  kill(alpha);
+  restart(beta);
+  EXPECT_TRUE(beta->proof(from_alpha, 100));
+}
+
+TEST_F(Stopping, AReceiverThatWithholdsARefillHasEachAgreementAtOnce) {
+  for (const std::string& id : numbered("pay-", 30)) put_sized(id, 600'000).value();
+  restart(beta, {});
+  connect(0s);
+  ASSERT_TRUE(time.run_until([&] { return beta->inbox_stats(from_alpha).last_seq == 30; }, 1min));
+  time.run_for(200ms);
+  EXPECT_TRUE(beta->proof(from_alpha, 30));
 }
 
 TEST_F(Stopping, ARestartShowsWhatBothBanksHaveThoughTheSenderIsAway) {

@@ -67,6 +67,9 @@ Status sync_volume(const fs::path& folder) {
 std::string mounting_of(const fs::path& folder) {
   struct statx status {};
   ::statx(AT_FDCWD, folder.c_str(), 0, STATX_MNT_ID | kUniqueMountId, &status);
+  // Memory loses no write but with all the rest.
+  if (is_of_type(folder, TMPFS_MAGIC) || is_of_type(folder, RAMFS_MAGIC))
+    return fmt::format("{}-d{}", this_boot(), status.stx_dev_minor);
   // Such an entry gets a new number each time. A mount's id would also change with each container and sandbox.
   for (const fs::path& entry : sysfs_entries(folder, status)) {
     if (struct stat found{}; ::stat(entry.c_str(), &found) == 0)

@@ -112,6 +112,11 @@ void CollectorLease::grant(const LeaseRequest& request, Reply<Taken> reply) {
                    .others = handed.by_others_than(request.collector),
                    .claimed = handed.by == request.collector ? handed.claimed : Reach{},
                    .lost_through = last.lost_through};
+  // The last collector needs to hear what is presumed of it only if it has lost its position, and its stamp with that.
+  if (request.stamp == 0 && handed.by == request.collector)
+    grant.lost_through = std::max(grant.lost_through, handed.presumed);
+  if (request.stamp == 0 && start_ == Start::kUnheard && alias_of(request.collector) == alias_at_start_)
+    grant.lost_through = std::max(grant.lost_through, durable_at_start_);
   if (grant.claimed.stamp == 0) grant.claimed.stamp = request.stamp;
   if (request.collector != last.collector) {
     context_.on_event({Event::Level::kInfo, "collector_changed", book_.label(),

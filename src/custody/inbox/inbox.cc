@@ -68,6 +68,13 @@ void Inbox::announce() {
 Outcome<void> Inbox::check_current() const {
   if (context_.failed()) return context_.refuse_failed();
   if (const uint64_t shown = receiver_.showable(); shown < receiver_.durable() && !context_.displaced) {
+    if (receiver_.has_left_the_map()) {
+      return refuse(Code::kCatchingUp,
+                    "the session from {} left the map before it confirmed the outcome of batch {} to this disk. Ask "
+                    "the operator to bring it back, or compare receipts with that bank and run `relaymesh statement "
+                    "from {} --through LAST`",
+                    book_.label(), shown + 1, book_.key().with.arguments());
+    }
     return refuse(Code::kCatchingUp,
                   "{} has yet to confirm the outcome of batch {}, which may have been another if this disk is an old "
                   "one. Try again shortly. If that bank stays away and this disk is not old, run `relaymesh files "

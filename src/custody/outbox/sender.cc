@@ -564,6 +564,7 @@ void Sender::tick() {
   survey_again_if_due();
   retract_expired();
   if (is_in(Phase::kAborted)) return;
+  tell_agreement();
   if (link_->fetcher) {
     link_->fetcher->advance();
     link_->fetcher->recall();

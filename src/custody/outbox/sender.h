@@ -330,6 +330,8 @@ class Sender : public protocol::StreamSource {
     /// The last agreement that was told, and whether it has yet to be answered.
     uint64_t agreed = 0;
     bool agreeing = false;
+    /// When the agreements so far would all have been told, at their steady pace.
+    Instant agreements_paced_until;
     std::vector<EntryPtr> landmarks;
     /// Nothing while it is being learned.
     std::optional<Kinship> kinship;

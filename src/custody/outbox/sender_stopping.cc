@@ -7,6 +7,10 @@ namespace {
 
 /// A batch that has left is soon stored, and a new stream would only hold up the others.
 constexpr Duration kRetractionPatience = 1s;
+/// An agreement costs as much as a small batch. One that no reader waits for serves only after the receiver's next
+/// start.
+constexpr Duration kAgreementPace = 10s;
+constexpr int kAgreementsAhead = 2;
 
 }  // namespace
 
@@ -187,8 +191,12 @@ std::optional<Agreement> Sender::agreement() const {
 
 void Sender::tell_agreement() {
   if (!is_streaming() || link_->agreeing || link_->agreed >= std::min(receipted_, link_->progress.seq)) return;
+  const Instant now = context_.runtime.now();
+  const bool may_be_withheld = link_->agreed < std::max(link_->head.head.seq, offered_to_others_);
+  if (!may_be_withheld && link_->agreements_paced_until > now + kAgreementsAhead * kAgreementPace) return;
   const std::optional<Agreement> agreed = agreement();
   if (!agreed || agreed->seq == 0) return;
+  if (!may_be_withheld) link_->agreements_paced_until = std::max(link_->agreements_paced_until, now) + kAgreementPace;
   link_->agreed = agreed->seq;
   link_->agreeing = true;
   link_->channel.ask(encode(Echo{.agreement = agreed}), 0, [this](ByteView) {
