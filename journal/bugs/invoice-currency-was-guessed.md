@@ -7,3 +7,4 @@
 - **Test:** `test_an_invoice_in_a_currency_with_a_local_name_is_refused`, `test_an_invoice_in_dollars_may_name_any_place` and `InvoiceTest.AsksForACurrencyThatItIsNotTold`.
 - **Cost:** `--column dollars=Amount` needs `--currency USD` if the invoice names no currency.
 - **The options that lost:** A longer list is never whole. With no list, "All amounts in EUR" would pass above a column that someone had renamed `dollars`.
+- **What the first fix missed,** by a second tester (a model): "Prices in USD" above "Amount (kr)" was still read as dollars, and "Prices in effect from 1 January" was refused. A header with its own brackets now speaks for itself, and prose is no currency.

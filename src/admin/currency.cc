@@ -143,7 +143,10 @@ std::optional<std::string> foreign_currency_in(std::string_view text) {
   // Whatever it is called. A bare "dollars" or "$" settles nothing, and contradicts nothing.
   for (const std::string& declared : declared_currencies(text)) {
     const bool is_bare = boost::istarts_with(declared, "dollar") || boost::trim_copy(declared) == "$";
-    if (!is_bare && !starts_with_us_dollars(declared)) return declared;
+    // As "in effect from today" is. The lists have the long names, and lack only abbreviations.
+    static const std::regex prose("[a-z]{5,} +[a-z]", std::regex::icase);
+    const bool is_prose = std::regex_search(declared, prose, std::regex_constants::match_continuous);
+    if (!is_bare && !is_prose && !starts_with_us_dollars(declared)) return declared;
   }
   return std::nullopt;
 }

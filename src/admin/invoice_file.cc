@@ -175,8 +175,11 @@ class InvoiceReader {
       is_declared |= declares_us_dollars(wording);
     }
     for (const auto& [header, column] : format.renamed) {
-      if ((column == "dollars" || column == "price_per_gb") && !is_declared && !names_us_dollars(header) &&
-          network::as_word(header) != column)
+      // A title does not speak for a column that may have a unit of its own.
+      const bool has_own_unit =
+          header.find_first_of("([") != std::string::npos && header.find("($)") == std::string::npos;
+      if ((column == "dollars" || column == "price_per_gb") && (!is_declared || has_own_unit) &&
+          !names_us_dollars(header) && network::as_word(header) != column)
         return ask(rows_.front().row, fmt::format("nothing says which currency '{:.60}' is in", header));
     }
     return {};

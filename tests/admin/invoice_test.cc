@@ -150,6 +150,11 @@ TEST_F(InvoiceTest, AsksForACurrencyThatItIsNotTold) {
   for (const char* title : {"All amounts in US dollars\n", "Currency:,USD\n", "Currency,USD\n", "Prices are in US$\n"})
     EXPECT_EQ(fault_of(check(title + rows, format)), "no error") << title;
   EXPECT_THAT(fault_of(check("Amounts in Rs.\nfrom,to,gb,dollars\neast,oak-1,100,85\n")), HasSubstr("says 'Rs.'"));
+  EXPECT_THAT(
+      fault_of(check("Prices in USD\nfrom,to,gb,Amount (kr)\neast,oak-1,100,10\n", {{{"Amount (kr)", "dollars"}}})),
+      HasSubstr("--currency USD"));
+  for (const std::string title : {"Amounts in brackets are credits", "Prices in effect from 1 January"})
+    EXPECT_EQ(fault_of(check(title + "\nfrom,to,gb,dollars\neast,oak-1,100,1.00\n")), "no error") << title;
   format.is_in_dollars = true;
   EXPECT_EQ(fault_of(check("Euro Fibre Ltd\n" + rows, format)), "no error");
 }
