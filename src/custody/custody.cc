@@ -149,7 +149,9 @@ class GatewayCustody : public Custody {
   [[nodiscard]] Briefing briefing() const override {
     Briefing briefing;
     for (const auto& [to, outbox] : outboxes_) {
-      if (outbox.sender().is_settled()) briefing.outboxes[to] = outbox.sender().largest_batch();
+      if (!outbox.sender().is_settled()) continue;
+      briefing.outboxes[to] = outbox.sender().largest_batch();
+      briefing.label_formats[to] = outbox.sender().receivers_label_format();
     }
     for (const auto& [from, inbox] : inboxes_) {
       if (inbox.receiver().is_settled()) briefing.inboxes.insert(from);
@@ -160,6 +162,7 @@ class GatewayCustody : public Custody {
   void take_briefing(const Briefing& briefing) override {
     for (auto& [to, outbox] : outboxes_) {
       if (briefing.outboxes.contains(to)) outbox.sender().take_as_settled(briefing.outboxes.at(to));
+      if (briefing.label_formats.contains(to)) outbox.sender().presume_label_format(briefing.label_formats.at(to));
     }
     for (auto& [from, inbox] : inboxes_) {
       if (briefing.inboxes.contains(from)) inbox.receiver().take_as_settled();

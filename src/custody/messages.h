@@ -46,7 +46,7 @@ struct Progress {
   Cursor cursor;
   /// Each new number asks for an Echo.
   uint64_t challenge = 0;
-  /// As in `Options`. A head's answer has it, unless it is of 0.4.1, and a status only if it has risen since.
+  /// As in `Options`. A head's answer has it, unless it is of 0.4.1, and a status only if it has changed since.
   std::optional<uint64_t> label_format;
   /// Only in a head's answer, and none up to release 0.5.0.
   uint64_t abilities = 0;

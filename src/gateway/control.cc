@@ -194,6 +194,7 @@ Status Control::start_as_founder(const node::GroupSettings& group, node::GroupDr
     custody::Briefing part = gateway.lone_custody().briefing();
     briefing.outboxes.merge(part.outboxes);
     briefing.inboxes.merge(part.inboxes);
+    briefing.label_formats.merge(part.label_formats);
   });
   stop_transport();
   workers_.tell_all([](Gateway& gateway) { gateway.take_store(nullptr, nullptr); });

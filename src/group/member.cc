@@ -174,12 +174,17 @@ class MemberCore final : public Member {
     return reaches_fewer() || dead_ends_.has_another_to_try(shard);
   }
 
+  [[nodiscard]] uint64_t store_format_of(MemberId member) const override {
+    if (const auto other = context_.others.find(member); other != context_.others.end())
+      return other->second.said.store_format;
+    // One that a founder has never heard has no copy yet, and `keeps_out` holds it to what the stores need by then.
+    if (member == context_.self || context_.has_just_founded) return context_.host.newest_store_format();
+    return context_.book.pledges.store_format;
+  }
+
   [[nodiscard]] uint64_t common_store_format() const override {
     uint64_t format = context_.listed.empty() ? 0 : context_.host.newest_store_format();
-    for (const MemberId member : context_.listed) {
-      if (member == context_.self) continue;
-      format = std::min(format, context_.others.contains(member) ? context_.others.at(member).said.store_format : 0);
-    }
+    for (const MemberId member : context_.listed) format = std::min(format, store_format_of(member));
     return format;
   }
 

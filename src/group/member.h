@@ -111,7 +111,9 @@ class Member {
   /// Another member that could own the shard reaches more relays just now, or others that have yet to be tried. Or one
   /// may, but has only just started, fallen silent or lost its links.
   [[nodiscard]] virtual bool is_outreached(ShardId shard) const = 0;
-  /// The newest store format that every listed member is known to read. One that has not been heard counts as oldest.
+  /// The newest store format that the member last said it reads. Until it is heard, the least that it must read.
+  [[nodiscard]] virtual uint64_t store_format_of(MemberId member) const = 0;
+  /// The least of that among the listed members.
   [[nodiscard]] virtual uint64_t common_store_format() const = 0;
   /// It has heard from its group, and no member has told of a later map.
   [[nodiscard]] virtual bool has_newest_map() const = 0;

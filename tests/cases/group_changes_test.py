@@ -4,14 +4,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from channel import expiring_in
-from known_bug import known_bug
 from member_group import Group
 from plain_mesh import CaseTest
 from waiting import awaited, sleep_until
 
 
 class GroupChangesTest(CaseTest):
-    @known_bug("the new group refuses an expiry")
     def test_a_new_group_takes_an_expiry_before_its_other_members_start(self) -> None:
         """The manual creates the group on the running gateway first."""
         mesh = self.mesh(terms={"channels": "pay cards", "stoppable": "pay cards"})

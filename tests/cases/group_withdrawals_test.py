@@ -24,7 +24,6 @@ class GroupWithdrawalsTest(CaseTest):
         mesh = self.mesh(terms=STOPPABLE)
         self.group, self.b, self.firewall = Group(mesh).start(), mesh["b"], mesh.firewall
 
-    @known_bug("the batch cannot be withdrawn")
     def test_a_batch_that_is_spooled_after_a_change_of_owner_can_be_withdrawn(self) -> None:
         """It is its channel's first."""
         owner, second, _ = self.group.roles()

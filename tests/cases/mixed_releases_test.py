@@ -4,7 +4,6 @@ from pathlib import Path
 
 from channel import expiring_in
 from fixture import PROGRAM, eventually
-from known_bug import known_bug
 from member_group import Group
 from plain_mesh import STOPPABLE, CaseTest, star
 from releases import released_program
@@ -18,7 +17,6 @@ class MixedReleasesTest(CaseTest):
     def setUpClass(cls) -> None:
         cls.old = released_program("0.6.0")
 
-    @known_bug("the late payment was stored")
     def test_an_upgraded_member_drops_no_expiry_on_the_way_to_an_old_owner(self) -> None:
         """The request has `details=required`. Of several peers, some are sure to have an old owner."""
         mesh = self.mesh(star("abcd"), STOPPABLE)
@@ -30,7 +28,6 @@ class MixedReleasesTest(CaseTest):
             self.assertNotEqual(answer.status, 200, "the late payment was stored")
             self.assertIn(answer.status, (400, 410))
 
-    @known_bug("still refuses an expiry")
     def test_peers_learn_that_an_upgraded_group_takes_an_expiry(self) -> None:
         """They send nothing else. A peer whose shard moves at the last restart is told anyway, so there are several."""
         mesh = self.mesh(star("abcd"), STOPPABLE)
@@ -43,7 +40,6 @@ class MixedReleasesTest(CaseTest):
             self.assertTrue(within(15, lambda: pay.decide("payment", headers=expiring_in(600)).status == 200, 1),
                             f"{peer} still refuses an expiry")
 
-    @known_bug("one failure has stopped the group")
     def test_a_group_that_is_on_its_way_back_outlives_one_member(self) -> None:
         """Two members go back while the peer is idle. It then sends a batch with a `Content-Type`."""
         mesh = self.mesh()

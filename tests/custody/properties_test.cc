@@ -85,6 +85,19 @@ TEST_F(BatchProperties, AreRefusedUntilBothBanksReadThem) {
   EXPECT_EQ(beta->label_format(), custody::kLabelsWithProperties);
 }
 
+TEST_F(BatchProperties, FollowWhatAnIdlePeerReads) {
+  const auto format = std::make_shared<uint64_t>(custody::kNewestLabels);
+  beta.options.label_format = [format] { return *format; };
+  restart(beta);
+  connect();
+  *format = custody::kDatedLabels;
+  time.run_for(2s);
+  EXPECT_THAT(put_with("early", {{"a", "b"}}), IsRefused(kInvalid));
+  *format = custody::kNewestLabels;
+  time.run_for(2s);
+  EXPECT_THAT(put_with("stated", {{"a", "b"}}), HasReceipt(1));
+}
+
 TEST_F(BatchProperties, OfTheLargestSizeSurviveLostDisksAndAreFoundInTheVault) {
   const std::vector<std::string> ids = numbered("pay-", 600);
   for (const std::string& id : ids) ASSERT_THAT(put_with(id, largest(id), {}, 0s), IsNotYet());

@@ -171,6 +171,7 @@ void Receiver::tick() {
   if (book_.part() && !link_ && context_.runtime.now() > last_data_at_ + kPartLife) book_.drop_part();
   retry_if_full();
   if (link_) carry_mark();
+  if (link_ && link_->label_format) follow_label_format();
   // A status may be lost.
   if (!awaiting_echo_.empty() || (link_ && sender_lacks_turn())) owe_status(Urgency::kUrgent);
   if (was_full_ != full()) {
@@ -305,13 +306,21 @@ Read<Progress> Receiver::progress() {
 
 void Receiver::send_status() {
   if (!link_ || link_->aborted || !can_sign()) return;
+  if (link_->label_format) follow_label_format();
   Read<Progress> status = progress();
   if (!status) return;
   if (link_->mark_repeats == 0) status->mark = {};
   if (link_->mark_repeats > 0 && status_urgency_ >= Urgency::kUrgent) --link_->mark_repeats;
-  if (const uint64_t format = context_.options.label_format(); format > link_->label_format.value_or(kPlainLabels))
-    status->label_format = format;
+  if (link_->has_format_changed) status->label_format = link_->label_format;
   link_->channel.set_status(encode(*status, link_->epoch), std::exchange(status_urgency_, Urgency::kRoutine));
+}
+
+void Receiver::follow_label_format() {
+  const uint64_t format = context_.options.label_format();
+  if (std::exchange(link_->label_format, format).value_or(format) == format) return;
+  link_->has_format_changed = true;
+  // Statuses are repeated while an echo is awaited.
+  await_echo([](bool /*was_echoed*/) {});
 }
 
 bool Receiver::caught_up() const {
@@ -451,9 +460,8 @@ Read<HeadAnswer> Receiver::head_answer() {
   // Acknowledgements carry the last status, which would contradict this answer until the next tick.
   if (progress_ && progress_->full != full()) owe_status(Urgency::kUrgent);
   RM_ASSIGN(answer.progress, progress());
-  const uint64_t format = context_.options.label_format();
-  answer.progress.label_format = format;
-  link_->label_format = std::min(format, link_->label_format.value_or(format));
+  follow_label_format();
+  answer.progress.label_format = link_->label_format;
   answer.progress.abilities =
       kReadsProperties | abilities_for(context_.options.accepted_compression.of(book_.key().with));
   RM_ASSIGN(answer.head, book_.chain().head(durable_));

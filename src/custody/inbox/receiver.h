@@ -119,6 +119,8 @@ class Receiver : public protocol::StreamSink {
   [[nodiscard]] bool can_sign() const { return durable_collected_ >= book_.chain().base().seq; }
   Read<Progress> progress();
   void send_status();
+  /// Tells the sender if this bank's format is no longer the one stated, though nothing else may be on its way.
+  void follow_label_format();
   void owe_status(protocol::Urgency urgency);
   /// For as long as the vault would not.
   void keep_names_for_sender(Duration wanted);
@@ -203,8 +205,9 @@ class Receiver : public protocol::StreamSink {
     std::vector<std::function<void(HeadAnswer)>> head_questions;
     /// How many more urgent statuses should carry the mark, since any one may be skipped.
     int mark_repeats = 0;
-    /// The lowest in any answer about the head, since the sender takes only one of the answers to a repeated question.
+    /// As last stated. Once it has changed every status has it, since the sender may miss any one status or answer.
     std::optional<uint64_t> label_format;
+    bool has_format_changed = false;
     /// As the last head question had it, and the one of them that statuses carry.
     ByChannel departed;
     CarriedMark carried;

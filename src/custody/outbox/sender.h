@@ -71,6 +71,9 @@ class Sender : public protocol::StreamSource {
   /// The newest that a new batch may have. It may be too low unless `knows_label_format`.
   [[nodiscard]] uint64_t label_format() const;
   [[nodiscard]] bool knows_label_format() const { return receivers_epoch_.has_value(); }
+  [[nodiscard]] uint64_t receivers_label_format() const { return receivers_label_format_; }
+  /// As the store's last owner heard it. It stands until the receiver answers.
+  void presume_label_format(uint64_t format) { receivers_label_format_ = format; }
   [[nodiscard]] bool is_stoppable_by_map() const { return is_stoppable_by_map_; }
   /// For a pending batch that can be stopped. It counts from the next sync.
   void withdraw(uint64_t seq);

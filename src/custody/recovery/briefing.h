@@ -13,6 +13,8 @@ struct Briefing {
   /// The channels that have caught up.
   std::map<ChannelId, LargestBatch> outboxes;
   std::set<ChannelId> inboxes;
+  /// What the receivers of those outboxes last said that they read. Up to release 0.7.0, an owner tells none.
+  std::map<ChannelId, uint64_t> label_formats;
 };
 
 Bytes encode(const Briefing& briefing);
