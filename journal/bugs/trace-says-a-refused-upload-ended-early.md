@@ -1,0 +1,7 @@
+# `trace` says that a refused upload ended early (open)
+
+- **Found by:** an independent tester (a model), on the clients.
+- **How it showed:** Two of three relays stopped, and `send` was refused with `422`. Once they were back, `trace` said that the upload "ended early", and nothing in its answer named the cut. A refusal for size is traced rightly.
+- **Cause, from reading the code:** `Outbox::admit` presets that reason. `put_batch` refuses for a lack of routes after the upload has begun, and does not replace it.
+- **Fix:** None was tried.
+- **Test:** None yet.
