@@ -35,11 +35,11 @@ A paused bridge keeps the lock until the broker drops it. No client can take a q
 
 ## A decision covers what was named
 
-Giving `--again` the ids would need no state, but would break every bank's procedure, and a range on a supervisor's command line would still outlive its decision. So the question is saved in the broker, and only by a run without the option. The option lapses once it is used, and if its bridge has had to stand by.
+Giving `--again` the ids would need no state, but would break every bank's procedure, and a range on a supervisor's command line would still outlive its decision. So the question is saved in the broker, and only by a run without the option. The option lapses once it is used, and if its bridge has had to stand by. It answers only a question that was put under its own name.
 
 ## Sends, and their cost
 
-Asynchronous sends with no window lose nothing, and are faster. But one that has no room blocks the broker's reader of that connection, which then cannot see a commit, a rollback or a close. Sends with callbacks can overtake one that is put aside. So each send waits for its answer, for 2 s at most.
+Asynchronous sends with no window lose nothing, and are faster. But one that has no room blocks the broker's reader of that connection, which then cannot see a commit, a rollback or a close. Sends with callbacks can overtake one that is put aside. So each send waits for its answer, for 2 s at most unless it is its transaction's first.
 
 `RELAYMESH_CROSSING="30000 0" tests/java/crossing_test.py CrossingTest`, with messages of 0.85 kB, two brokers, four bridges and the mesh on three cores of a busy machine, in turns:
 

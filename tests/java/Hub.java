@@ -33,6 +33,7 @@ import org.apache.activemq.util.ByteSequence;
 final class Hub {
   private final BrokerService broker = new BrokerService();
   private final Session session;
+  private final Session filler;
 
   /** PORT FOLDER */
   public static void main(String[] words) throws Exception {
@@ -56,6 +57,7 @@ final class Hub {
     Connection connection = new ActiveMQConnectionFactory(url).createConnection();
     connection.start();
     session = connection.createSession(true, Session.SESSION_TRANSACTED);
+    filler = connection.createSession(true, Session.SESSION_TRANSACTED);
   }
 
   private Object answer(String name, JsonNode call) throws Exception {
@@ -67,11 +69,39 @@ final class Hub {
       case "consumers" -> broker.getDestination(queue).getConsumers().size();
       case "held" -> broker.getDestination(queue).getConsumers().stream().mapToInt(one -> one.getInFlightSize()).sum();
       case "dispatched" -> broker.getDestination(queue).getDestinationStatistics().getDispatched().getCount();
-      case "remove" -> ((Queue) broker.getRegionBroker().getDestinationMap().get(queue))
-          .removeMessage(call.get("id").asText());
+      case "remove" -> region(queue).removeMessage(call.get("id").asText());
+      case "remove_where" -> region(queue).removeMatchingMessages(call.get("selector").asText());
+      case "fill" -> fill(queue, call.get("bytes").asInt());
+      case "make_room" -> makeRoom();
+      case "waiting" -> waiting(queue);
       case "begin_to_stop" -> beginToStop();
       default -> throw new IllegalArgumentException(name);
     };
+  }
+
+  private Queue region(ActiveMQQueue queue) {
+    return (Queue) broker.getRegionBroker().getDestinationMap().get(queue);
+  }
+
+  /** What is not committed stays in the queue's memory. */
+  private boolean fill(ActiveMQQueue queue, int bytes) throws JMSException {
+    BytesMessage message = filler.createBytesMessage();
+    message.writeBytes(new byte[bytes]);
+    filler.createProducer(queue).send(message);
+    // The send has no answer, but this has, and comes after it.
+    filler.createTemporaryQueue();
+    return region(queue).getMemoryUsage().isFull();
+  }
+
+  private boolean makeRoom() throws JMSException {
+    filler.rollback();
+    return true;
+  }
+
+  private int waiting(ActiveMQQueue queue) throws ReflectiveOperationException {
+    var field = Queue.class.getDeclaredField("messagesWaitingForSpace");
+    field.setAccessible(true);
+    return ((Map<?, ?>) field.get(region(queue))).size();
   }
 
   /** An orderly stop closes the connections one by one. This one stays before the first. */

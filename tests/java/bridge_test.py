@@ -8,7 +8,8 @@ import unittest
 from banks import TwoBanks
 from fixture import PATIENCE_S, Workload, eventually
 from forking import fork
-from jvm import Bridge, Hub
+from jvm import Bridge, Hub, Line
+from known_bug import known_bug
 
 POSITION = "relaymesh.position.bank-a"
 PREFETCH = 2100
@@ -69,6 +70,14 @@ class BridgeTest(TwoBanks):
                          [(text, "unfit") for text in unreadable])
         kept = failed[0]["properties"]
         self.assertEqual((kept["JMSXAppID"], kept["original_AMQ_SCHEDULED_REPEAT"]), ("hub", 2))
+
+    @known_bug("went singly")
+    def test_a_backlog_with_expiries_goes_in_lists(self) -> None:
+        line = Line(self, self.a, keeps=True)
+        self.hub.put("out", [{"text": "pay", "life_ms": 3_600_000}] * 200)
+        Bridge(self, "out", self.a, self.hub, queue="out", channel="pay", stoppable="true", gateway=line.url)
+        eventually(lambda: self.hub.depth("out") == 0, "all had crossed")
+        self.assertLess(line.passed.count(b"PUT /v1/outbox/"), 100, "the backlog went singly")
 
     def test_a_message_that_expires_on_its_way_is_void_at_both_banks(self) -> None:
         Bridge(self, "out", self.a, self.hub, queue="out", channel="pay", stoppable="true")

@@ -40,6 +40,34 @@ class BrokerTest(TwoBanks):
     def test_a_backlog_passes_a_broker_that_refuses_what_has_no_room(self) -> None:
         self.check_a_backlog_is_delivered(Hub(self, queue_bytes=1 << 20, refuses=True))
 
+    def test_a_full_queue_is_sent_one_copy_of_the_batch_that_waits(self) -> None:
+        hub = Hub(self, queue_bytes=1 << 20)
+        hub.fill("payments", 2 << 20)
+        self.send("pay", b"")
+        bridge = Bridge(self, "in", self.b, hub)
+        eventually(lambda: hub.waiting("payments"), "it was waiting for room")
+        # A later bridge's send times out meanwhile, since it waits for its own transaction.
+        ids = [f"back-{number}" for number in range(600)]
+        self.assertEqual(self.b.post(multipart([(f"Batch-Id: {one}", b"x" * 2000) for one in ids])).status, 200)
+        Bridge(self, "in", self.a, hub, queue="other").says("no room")
+        self.assertNotIn("no room", bridge.log())
+        hub.make_room()
+        eventually(lambda: self.collected() == 1, "it was delivered")
+        self.assertEqual(hub.depth("payments"), 1)
+
+    def test_a_spare_with_no_way_to_the_gateway_gives_the_position_back(self) -> None:
+        hub, line = Hub(self), Line(self, self.b)
+        bridge = Bridge(self, "in", self.b, hub)
+        bridge.says("delivering to")
+        spare = Bridge(self, "in", self.b, hub, gateway=line.url)
+        spare.says("standing by")
+        line.cut()
+        bridge.kill()
+        spare.says("trying again")
+        bridge.start()
+        self.send("pay", b"")
+        eventually(lambda: self.collected() == 1, "the sound bridge had delivered")
+
     def test_a_backlog_larger_than_the_brokers_memory_is_set_aside(self) -> None:
         hub = Hub(self, broker_bytes=8 << 20)
         unfit = {"text": "x" * 200_000, "properties": {"jms.body": "taken"}}

@@ -81,6 +81,32 @@ class ReaderTest(DoubtsTest):
             self.check_asks(bridge, "batches 2 to 3 are collected")
             bridge.start("--again")
 
+    def test_an_option_that_was_left_on_does_not_answer_a_spares_question(self) -> None:
+        bridge = Bridge(self, "in", self.b, self.hub)
+        self.deliver("first")
+        self.stop(bridge)
+        self.send("payment", b"")
+        self.claim_as("another", 2)
+        self.check_asks(Bridge(self, "in", self.b, self.hub), "batches 2 to 2")
+        bridge.start("--again")
+        self.check_asks(bridge, "run without it first")
+
+    def test_its_steps_after_a_restore_leave_the_bank_only_what_it_lacks(self) -> None:
+        bridge = Bridge(self, "in", self.b, self.hub)
+        self.deliver("first")
+        self.take_all()
+        self.hub.back_up()
+        for name in ("lacking", "arrived", "lacking too"):
+            self.deliver(name)
+        self.stop(bridge)
+        self.hub.restore()
+        bridge.start()
+        self.check_asks(bridge, "stop the consumers of payments, and afterwards remove those that the bank had")
+        bridge.start("--again")
+        eventually(lambda: self.hub.depth("payments") == 3, "all were delivered")
+        self.hub.remove_where("payments", "relaymesh_seq = 3")
+        self.assertEqual(self.take_all(), ["lacking", "lacking too"])
+
     def test_a_restored_question_is_not_answered_by_the_bridges_own_collection(self) -> None:
         bridge = Bridge(self, "in", self.b, self.hub)
         self.deliver("first")
@@ -177,6 +203,16 @@ class SenderTest(DoubtsTest):
             bridge.start("--again")
             self.assertEqual(self.named(bridge, ids), ids[1:])
         self.assertEqual(self.arrived(), ids[:1])
+
+    def test_only_the_bridge_that_asked_can_answer(self) -> None:
+        ids = self.drop_all_and_lose_the_list([{"bytes": "lacking"}])
+        bridge = Bridge(self, "out", self.a, self.hub)
+        self.assertEqual(self.named(bridge, ids), ids)
+        spare = Bridge(self, "out", self.a, self.hub)
+        self.assertEqual(self.named(spare, ids), ids)
+        bridge.start("--again")
+        self.assertEqual(self.named(bridge, ids), ids)
+        self.assertEqual(self.arrived(), [])
 
     def test_a_message_that_the_broker_calls_new_is_held_and_later_ones_are_not(self) -> None:
         ids = self.drop_all_and_lose_the_list([{"bytes": "lacking"}], others=2100)

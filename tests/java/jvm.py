@@ -84,6 +84,20 @@ class Hub:
     def remove(self, queue: str, message_id: str) -> None:
         assert self._driver.call("remove", queue=queue, id=message_id)
 
+    def remove_where(self, queue: str, selector: str) -> None:
+        assert self._driver.call("remove_where", queue=queue, selector=selector)
+
+    def fill(self, queue: str, size: int) -> None:
+        """Until `make_room`."""
+        assert self._driver.call("fill", queue=queue, bytes=size)
+
+    def make_room(self) -> None:
+        self._driver.call("make_room", queue="any")
+
+    def waiting(self, queue: str) -> int:
+        """The sends that the broker keeps until the queue has room."""
+        return int(self._driver.call("waiting", queue=queue))
+
     def take(self, queue: str, count: int) -> Any:
         return self._driver.call("take", queue=queue, count=count)
 
@@ -145,14 +159,15 @@ class Bridge:
 
 
 class Line:
-    """The network between bridges and their broker."""
+    """The network between bridges and their broker, or their gateway."""
 
-    def __init__(self, test: unittest.TestCase, hub: Hub) -> None:
-        self._port = hub.port
+    def __init__(self, test: unittest.TestCase, to: Hub | Bank, keeps: bool = False) -> None:
+        self._port = to.port if isinstance(to, Hub) else int(to.api.rpartition(":")[2])
+        self.passed, self._keeps = bytearray(), keeps
         self._swallowed: bytearray | None = None
         self._ends: list[socket.socket] = []
         self._listener = test.enterContext(socket.create_server(("127.0.0.1", 0)))
-        self.url = f"tcp://127.0.0.1:{self._listener.getsockname()[1]}"
+        self.url = f"{'tcp' if isinstance(to, Hub) else 'http'}://127.0.0.1:{self._listener.getsockname()[1]}"
         test.addCleanup(self.cut)
         threading.Thread(target=self._accept, daemon=True).start()
 
@@ -188,6 +203,8 @@ class Line:
             sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while piece := source.recv(1 << 16):
                 if self._swallowed is None:
+                    if self._keeps:
+                        self.passed.extend(piece)
                     sink.sendall(piece)
                 else:
                     self._swallowed.extend(piece)

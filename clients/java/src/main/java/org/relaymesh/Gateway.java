@@ -50,6 +50,11 @@ public final class Gateway {
     this.patience = patience;
   }
 
+  /** The same gateway, for calls that should give up sooner or later. */
+  public Gateway withPatience(Duration other) {
+    return new Gateway(urls, token, http, other);
+  }
+
   /** The unnamed channel is "". */
   public Outbox outbox(String peer, String channel) {
     return new Outbox(new Channel(this, peer, channel));

@@ -1,7 +1,6 @@
 package org.relaymesh.jms;
 
 import java.lang.reflect.InvocationTargetException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -9,6 +8,7 @@ import java.util.regex.Pattern;
 import javax.jms.ConnectionFactory;
 import javax.jms.JMSException;
 import javax.jms.Message;
+import javax.jms.MessageProducer;
 
 /**
  * All that the bridge needs of ActiveMQ Classic's client, whatever a URL asks for. It goes by reflection, so that the
@@ -22,6 +22,7 @@ final class ActiveMq {
    * prefetch, as it would once a transaction had taken half of that.
    */
   private static final int PREFETCH = 2 * Outbound.MOST_MESSAGES + 100;
+  private static final int SEND_TIMEOUT_MS = 2000;
   private static final Pattern FAILOVER = Pattern.compile("failover:(?://)?(?:\\((.*)\\)|([^?]*))/?(?:\\?(.*))?");
   /** Each of these is one connection to one broker, which fails when that does. */
   private static final Pattern DIRECT = Pattern.compile("(tcp|ssl|https?|(auto|nio|auto\\+nio)(\\+ssl)?)://.+");
@@ -79,13 +80,13 @@ final class ActiveMq {
   }
 
   /** For the factory's next connection. {@code clientId} may be null. */
-  static void prepare(ConnectionFactory factory, String url, String clientId, Duration sendTimeout) {
+  static void prepare(ConnectionFactory factory, String url, String clientId) {
     set(factory, "BrokerURL", String.class, url);
     set(factory, "ClientID", String.class, clientId);
     // The broker puts a send to a full queue aside. It drops that in silence if the commit comes first.
     set(factory, "AlwaysSyncSend", boolean.class, true);
     set(factory, "ProducerWindowSize", int.class, 0);
-    set(factory, "SendTimeout", int.class, (int) sendTimeout.toMillis());
+    set(factory, "SendTimeout", int.class, SEND_TIMEOUT_MS);
     set(factory, "ConnectResponseTimeout", int.class, 30_000);
     set(factory, "CloseTimeout", int.class, 5_000);
     // A message with no timestamp gets no expiry.
@@ -99,6 +100,12 @@ final class ActiveMq {
         "MessagePrioritySupported")) {
       set(factory, name, boolean.class, false);
     }
+  }
+
+  /** For the producer's next sends. Another broker's producer is left as it is. */
+  static void limitWait(MessageProducer producer, boolean isLimited) {
+    if (!producer.getClass().getName().equals("org.apache.activemq.ActiveMQMessageProducer")) return;
+    set(producer, "SendTimeout", int.class, isLimited ? SEND_TIMEOUT_MS : 0);
   }
 
   static boolean isTimeout(JMSException e) {

@@ -15,25 +15,17 @@ final class Allowance {
   /** What ActiveMQ counts for a message beside its body and properties. */
   static final int MESSAGE_BYTES = 1024;
   private static final long MOST_BYTES = 6 << 20;
-  private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration LONGEST_TIMEOUT = Duration.ofSeconds(64);
   /** A try at more costs about three seconds if it fails. */
   private static final Duration AFTER_SHRINKING = Duration.ofSeconds(60);
   private static final Duration AFTER_GROWING = Duration.ofSeconds(1);
 
   private long bytes = MOST_BYTES;
   private long growsAt = System.nanoTime();
-  private Duration timeout = FIRST_TIMEOUT;
   private long sentBytes;
 
   /** A transaction may always have one message. */
   long bytes() {
     return bytes;
-  }
-
-  /** For each send of the next connection. */
-  Duration timeout() {
-    return timeout;
   }
 
   void begin() {
@@ -43,25 +35,18 @@ final class Allowance {
 
   /** After a failure the transaction must be undone, since the broker may still act on the send. */
   void send(MessageProducer producer, Message message, long size, long timeToLive) throws JMSException {
+    // The first can only be waiting for others. And ActiveMQ keeps each send that was given up, until there is room.
+    ActiveMq.limitWait(producer, sentBytes > 0);
     try {
       producer.send(message, DeliveryMode.PERSISTENT, Message.DEFAULT_PRIORITY, timeToLive);
     } catch (JMSException e) {
       if (!(e instanceof ResourceAllocationException) && !ActiveMq.isTimeout(e)) throw e;
-      if (sentBytes > 0) {
-        // The floor keeps one pause of the broker from making the transactions tiny.
-        resize(Math.max(sentBytes / 2, bytes / 16), AFTER_SHRINKING);
-      } else if (timeout.compareTo(LONGEST_TIMEOUT) < 0) {
-        // The queue is full of what others must take, or the broker is slow.
-        timeout = timeout.multipliedBy(2);
-      }
+      // The floor keeps one pause of the broker from making the transactions tiny.
+      if (sentBytes > 0) resize(Math.max(sentBytes / 2, bytes / 16), AFTER_SHRINKING);
       throw new JMSException("the broker had no room in time for a message to " + producer.getDestination()
           + ". A transaction may now have " + bytes + " bytes");
     }
     sentBytes += size;
-  }
-
-  void committed() {
-    timeout = FIRST_TIMEOUT;
   }
 
   private void resize(long size, Duration lasting) {

@@ -11,7 +11,7 @@ import org.relaymesh.Position;
  */
 final class Bookmark {
   /** What a bridge has named to the staff, and what the gateway said then. */
-  record Question(long through, long collected, long othersStamp, long claimedStamp) {}
+  record Question(String asker, long through, long collected, long othersStamp, long claimedStamp) {}
 
   final String collector;
   /** Null until a start has had no doubt. */
@@ -35,8 +35,8 @@ final class Bookmark {
     clearedStamp = number(note, "cleared_stamp");
     clearedThrough = number(note, "cleared_through");
     if (note.containsKey("asked_through")) {
-      question = new Question(number(note, "asked_through"), number(note, "asked_collected"),
-          number(note, "asked_others_stamp"), number(note, "asked_claimed_stamp"));
+      question = new Question((String) note.getOrDefault("asked_by", ""), number(note, "asked_through"),
+          number(note, "asked_collected"), number(note, "asked_others_stamp"), number(note, "asked_claimed_stamp"));
     }
   }
 
@@ -46,7 +46,8 @@ final class Bookmark {
     if (position != null) note.putAll(Map.of("seq", position.seq(), "chain", position.chain()));
     if (question != null) {
       note.putAll(Map.of("asked_through", question.through(), "asked_collected", question.collected(),
-          "asked_others_stamp", question.othersStamp(), "asked_claimed_stamp", question.claimedStamp()));
+          "asked_others_stamp", question.othersStamp(), "asked_claimed_stamp", question.claimedStamp(),
+          "asked_by", question.asker()));
     }
     return note;
   }

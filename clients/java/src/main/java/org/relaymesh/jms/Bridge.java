@@ -18,7 +18,7 @@ public final class Bridge {
   private static final Set<String> PASSING = Set.of(GatewayException.UNAVAILABLE, "lease_lost", "unknown_batch");
   private static final String DECIDE = "For the rest, stop any spare, and run once with --again.";
   private static final String ASK_AFRESH =
-      "--again covers only what the last run without it named, once. Stop any spare, and run without it first.";
+      "--again covers only what this bridge last named without it, once. Stop any spare, and run without it first.";
 
   interface Direction {
     /** Waits for this bridge's turn. */

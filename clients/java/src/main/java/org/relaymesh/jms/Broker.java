@@ -2,7 +2,6 @@ package org.relaymesh.jms;
 
 import java.io.IOException;
 import java.lang.System.Logger.Level;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Hashtable;
 import java.util.List;
@@ -56,12 +55,11 @@ final class Broker {
    * last one's work, and so not from its head. But it frees a client id only afterwards, which makes that the lock.
    * {@code what} names for the log all that goes with the queue.
    */
-  Link connectAsReaderOf(String queue, String what, Duration sendTimeout)
-      throws IOException, InterruptedException, JMSException {
-    if (isActiveMq) checkClientIdsAreLocks(sendTimeout);
-    Link reader = tryAsReaderOf(queue, sendTimeout);
+  Link connectAsReaderOf(String queue, String what) throws IOException, InterruptedException, JMSException {
+    if (isActiveMq) checkClientIdsAreLocks();
+    Link reader = tryAsReaderOf(queue);
     if (reader != null) return reader;
-    try (Link standby = connect(null, sendTimeout)) {
+    try (Link standby = connect(null)) {
       // So a spare that may not read the queue fails now and not in an outage, and the broker's console shows it.
       standby.use(() -> {
         Session session = standby.transacted();
@@ -71,7 +69,7 @@ final class Broker {
       while (reader == null) {
         Thread.sleep(STANDBY_POLL_MS);
         standby.check();
-        reader = tryAsReaderOf(queue, sendTimeout);
+        reader = tryAsReaderOf(queue);
       }
       reader.noteStandingBy();
       return reader;
@@ -79,11 +77,11 @@ final class Broker {
   }
 
   /** A broker that gives one id to many connections in a row has taken it from them. One might just have been reset. */
-  private void checkClientIdsAreLocks(Duration sendTimeout) throws JMSException {
+  private void checkClientIdsAreLocks() throws JMSException {
     String clientId = "relaymesh-probe:" + UUID.randomUUID();
     List<Link> links = new ArrayList<>();
     try {
-      while (links.size() < MOST_PROBES) links.add(connect(clientId, sendTimeout));
+      while (links.size() < MOST_PROBES) links.add(connect(clientId));
     } catch (InvalidClientIDException asItMust) {
       return;
     } finally {
@@ -94,19 +92,19 @@ final class Broker {
   }
 
   /** Null if another has it. */
-  private Link tryAsReaderOf(String queue, Duration sendTimeout) throws JMSException {
+  private Link tryAsReaderOf(String queue) throws JMSException {
     try {
-      return connect("relaymesh:" + queue, sendTimeout);
+      return connect("relaymesh:" + queue);
     } catch (InvalidClientIDException taken) {
       if (!isActiveMq) throw taken;
       return null;
     }
   }
 
-  private Link connect(String clientId, Duration sendTimeout) throws JMSException {
+  private Link connect(String clientId) throws JMSException {
     for (int left = urls.size(); ; current = (current + 1) % urls.size()) {
       try {
-        if (isActiveMq) ActiveMq.prepare(factory, urls.get(current), clientId, sendTimeout);
+        if (isActiveMq) ActiveMq.prepare(factory, urls.get(current), clientId);
         return Link.over(user.isEmpty() ? factory.createConnection() : factory.createConnection(user, password));
       } catch (InvalidClientIDException | JMSSecurityException answered) {
         throw answered;

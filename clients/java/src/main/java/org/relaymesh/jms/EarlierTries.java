@@ -19,6 +19,7 @@ import org.relaymesh.GatewayException;
  */
 final class EarlierTries {
   private final String questionQueue;
+  private final String ownName;
   private Again again;
   /** The peer lacks these, by the staff's word. */
   private final Set<String> cleared = new HashSet<>();
@@ -29,8 +30,9 @@ final class EarlierTries {
   /** Null until the connection's first message. */
   private Long clockLead;
 
-  EarlierTries(String questionQueue, Again again) {
+  EarlierTries(String questionQueue, String ownName, Again again) {
     this.questionQueue = questionQueue;
+    this.ownName = ownName;
     this.again = again;
   }
 
@@ -40,11 +42,12 @@ final class EarlierTries {
     if (again == Again.READY) {
       NoteQueue notes = new NoteQueue(link, link.transacted(), questionQueue);
       Map<String, Object> question = notes.take();
-      if (!question.isEmpty()) {
+      boolean isOwn = ownName.equals(question.get("asked_by"));
+      if (isOwn) {
         cleared.addAll(((String) question.get("ids")).lines().toList());
         askedAt = (Long) question.get("asked_at");
       }
-      notes.commit(Map.of());
+      notes.commit(isOwn ? Map.of() : question);
       again = again.spent();
     }
     beganAt = System.currentTimeMillis();
@@ -73,7 +76,7 @@ final class EarlierTries {
       NoteQueue notes = new NoteQueue(link, link.transacted(), questionQueue);
       notes.take();
       long now = System.currentTimeMillis() + clockLead;
-      notes.commit(Map.of("ids", String.join("\n", doubt.idsInDoubt()), "asked_at", now));
+      notes.commit(Map.of("ids", String.join("\n", doubt.idsInDoubt()), "asked_at", now, "asked_by", ownName));
     } catch (JMSSecurityException e) {
       throw new JMSSecurityException(doubt.getMessage() + " . To answer, first let the bridge use " + questionQueue);
     }

@@ -18,6 +18,8 @@ final class Inbound implements Bridge.Direction {
   private static final System.Logger LOG = System.getLogger(Inbound.class.getName());
   /** A bridge that has lost its lease or its broker gives up the other within this. */
   private static final Duration POLL = Duration.ofSeconds(1);
+  /** How long it keeps the position from its spares while the gateway does not serve it. */
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
 
   private final Settings settings;
   private final Inbox inbox;
@@ -26,14 +28,16 @@ final class Inbound implements Bridge.Direction {
 
   Inbound(Settings settings, Again again) {
     this.settings = settings;
-    this.inbox = settings.gateway().inbox(settings.peer(), settings.channel());
+    this.inbox = settings.gateway().withPatience(PATIENCE).inbox(settings.peer(), settings.channel());
     this.again = again;
   }
 
   @Override
   public Link connect() throws IOException, InterruptedException, JMSException {
+    // A bridge with no way to the gateway must leave the position to one that has.
+    settings.gateway().inbox(settings.peer(), settings.channel()).collectedThrough();
     return settings.broker().connectAsReaderOf(settings.positionQueue(),
-        "the position in " + settings.positionQueue() + " and its lease", allowance.timeout());
+        "the position in " + settings.positionQueue() + " and its lease");
   }
 
   @Override
@@ -62,7 +66,6 @@ final class Inbound implements Bridge.Direction {
           read = read.subList(some.size(), read.size());
           claim(some.get(some.size() - 1).position(), mark, notes, lease);
           notes.commit(mark.toNote(), () -> deliver(some, session, queue));
-          allowance.committed();
           lease.collect(mark.position);
         }
       }
@@ -122,7 +125,8 @@ final class Inbound implements Bridge.Direction {
       doubted = Math.max(doubted, grant.claimedThrough());
     }
     if (doubted > start.seq()) {
-      var question = new Bookmark.Question(doubted, collected, grant.othersStamp(), grant.claimedStamp());
+      var question =
+          new Bookmark.Question(settings.name(), doubted, collected, grant.othersStamp(), grant.claimedStamp());
       if (again == Again.NOT_GIVEN) mark.question = question;
       if (again != Again.READY || !covers(mark.question, question, start)) return describe(question, start);
       mark.clearedStamp = grant.othersStamp();
@@ -145,15 +149,17 @@ final class Inbound implements Bridge.Direction {
   }
 
   private static boolean covers(Bookmark.Question asked, Bookmark.Question now, Position start) {
-    return asked != null && now.through() <= asked.through() && now.othersStamp() == asked.othersStamp()
-        && now.claimedStamp() == asked.claimedStamp()
+    return asked != null && now.asker().equals(asked.asker()) && now.through() <= asked.through()
+        && now.othersStamp() == asked.othersStamp() && now.claimedStamp() == asked.claimedStamp()
         && (now.collected() == asked.collected() || now.collected() <= start.seq());
   }
 
   private String describe(Bookmark.Question question, Position start) {
     long lastCollected = Math.max(question.collected(), start.seq());
     String collected = lastCollected == start.seq() ? "" : "batches " + (start.seq() + 1) + " to " + lastCollected
-        + " are collected, but are past the position in " + settings.positionQueue() + ". Empty that to skip them. ";
+        + " are collected, but are past the position in " + settings.positionQueue() + ". --again delivers them all, so"
+        + " first stop the consumers of " + settings.queue() + ", and afterwards remove those that the bank had, by"
+        + " relaymesh_seq. ";
     String others = question.through() == lastCollected ? "" : "batches " + (lastCollected + 1) + " to "
         + question.through() + " from " + settings.peer()
         + " are not collected, but may have been imported. Collect those that were";

@@ -37,12 +37,12 @@ final class Outbound implements Bridge.Direction {
   Outbound(Settings settings, Again again) {
     this.settings = settings;
     this.outbox = settings.gateway().outbox(settings.peer(), settings.channel());
-    this.earlier = new EarlierTries("relaymesh.asked." + settings.queue(), again);
+    this.earlier = new EarlierTries("relaymesh.asked." + settings.queue(), settings.name(), again);
   }
 
   @Override
   public Link connect() throws IOException, InterruptedException, JMSException {
-    return settings.broker().connectAsReaderOf(settings.queue(), settings.queue(), allowance.timeout());
+    return settings.broker().connectAsReaderOf(settings.queue(), settings.queue());
   }
 
   @Override
@@ -131,7 +131,6 @@ final class Outbound implements Bridge.Direction {
 
     void commit() throws JMSException {
       session.commit();
-      allowance.committed();
       if (failed != null) failed.close();
     }
 

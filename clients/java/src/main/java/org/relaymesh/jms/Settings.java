@@ -47,7 +47,7 @@ record Settings(boolean isOutbound, Gateway gateway, String peer, String channel
     }
     String name = keys.text("name", "");
     Settings settings = new Settings(isOutbound, gateway, peer, channel, queue, failed, position,
-        name.isEmpty() && !isOutbound ? hostName() + ":" + path.toRealPath() : name,
+        name.isEmpty() ? hostName() + ":" + path.toRealPath() : name,
         Duration.ofSeconds(keys.number("lease_seconds", 10, 3600)), keys.number("max_bytes", 64 << 20, 1 << 30),
         keys.flag("stoppable"), broker);
     keys.refuseTheRest();
