@@ -1,0 +1,22 @@
+"""`trace` tells the staff why a batch was not accepted."""
+
+from channel import insist
+from known_bug import known_bug
+from plain_mesh import CaseTest
+
+
+class TracesTest(CaseTest):
+    @known_bug("the refusal is blamed on the client")
+    def test_trace_does_not_say_that_a_refused_upload_ended_early(self) -> None:
+        mesh = self.mesh().start()
+        a, to_b = mesh["a"], mesh["a"].channel("b")
+        to_b.deliver("first")
+        mesh["r1"].stop()
+        mesh["r2"].stop()
+        to_b.await_state("infeasible")
+        insist(lambda: to_b.put("payment"), 422, passing=(503,))
+        mesh.start()
+        to_b.deliver("later")
+        said = a.command("trace", "b", "payment").stderr
+        self.assertIn("not accepted", said)
+        self.assertNotIn("ended early", said, "the refusal is blamed on the client")
