@@ -191,6 +191,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Keys on a token, and clients' certificates](keys-and-certificates.md)
 - [An audit log that follows the store](audit-log.md)
 - [A ledger that needs no relay's word](ledger.md)
+- [When a map ends, for the bill](when-a-map-ends.md)
 - [What the dashboard says](dashboard.md)
 - [Whether a relay may stop](may-stop.md)
 - [The operator's history](history.md)
@@ -256,6 +257,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A backlog larger than the free disk delivered nothing](bugs/backlog-wedges-collector.md)
 - [A backlog was sent while new batches got `503 checking_routes`](bugs/backlog-goes-to-an-unheard-peer.md)
 - [A backup of an earlier chain erased unread batches](bugs/old-backup-erases-batches.md)
+- [A backup older than the sender's names stalled a stoppable channel](bugs/old-backup-stalls-a-stoppable-channel.md)
 - [A bad bank's small frames took most of each turn of the loop](bugs/a-flood-took-most-of-each-turn.md)
 - [A bad relay and late honest ones cost a resend within z](bugs/resend-within-z.md)
 - [A bad sector with no batch in it stopped a start and `store salvage`](bugs/bad-sector-stops-a-start.md)
@@ -267,11 +269,13 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A batch that had been let in waited for ever for a small newcomer](bugs/admitted-batch-waited-for-a-small-newcomer.md)
 - [A batch that was accepted while the smallest member was away stopped the session](bugs/small-member-returns.md)
 - [A batch was accepted for a broken cut, with no check of its routes](bugs/accepted-without-a-check.md)
+- [A batch was judged when it was buffered, and not when it was signed](bugs/verdict-fixed-when-buffered.md)
 - [A batch was pending after its receipt](bugs/pending-after-receipt.md)
 - [A busy link closed with no fault present](bugs/link-replaced-under-load.md)
 - [A carrier that took over a dead relay's id was still blamed for it](bugs/new-carrier-inherits-blame.md)
 - [A certificate with an RSA key of 2,047 bits got in](bugs/short-rsa-key-gets-in.md)
 - [A change of owner hid the batches of a removed session](bugs/failover-hides-removed-session.md)
+- [A changing group dropped or refused expiry and properties](bugs/unheard-format-taken-for-old.md)
 - [A channel that a member on 0.3.3 held back stopped every empty poll of all channels](bugs/held-back-channel-stops-polls.md)
 - [A check that runs out of time after a lag lets a batch across a broken cut](bugs/check-runs-out-of-time-after-a-lag.md)
 - [A checkpoint cut a restored receiver's own retention](bugs/checkpoint-cuts-own-retention.md)
@@ -290,6 +294,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A damaged ledger page brought false gaps at every later stop](bugs/damaged-page-breaks-the-series.md)
 - [A damaged page of names that the start met left a gateway dead, and ready](bugs/damaged-page-at-start-looks-ready.md)
 - [A damaged volume of the vault let a wiped sender deliver repeats twice](bugs/damaged-vault-doubles-repeats.md)
+- [A dark carrier made a suspect of its sound neighbour](bugs/dark-carrier-makes-a-suspect-of-its-neighbour.md)
 - [A dead last member made `send` give up at once](bugs/dead-last-member-ends-send.md)
 - [A dead neighbour that a session cannot use stopped it for good](bugs/unrelated-uplink-stalls-session.md)
 - [A dead or remote writer's half file was sent](bugs/shared-folder-sends-half-file.md)
@@ -346,6 +351,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A held file was lost if another machine moved it into the inbox just before an `rm -r`](bugs/held-file-moved-in-unseen.md)
 - [A journal could take frames from the blocks of an earlier one](bugs/journal-stale-blocks.md)
 - [A journal that a full disk left in one file stayed so](bugs/second-journal-never-returns.md)
+- [A kill in a sandbox left 64 files in doubt](bugs/kill-in-a-sandbox-doubts-a-run.md)
 - [A kill left a marker that sent a later, unmarked file](bugs/kill-leaves-a-marker.md)
 - [A kill on a full disk went back to a map in which a revoked key was valid](bugs/kill-on-a-full-disk-forgets-revocation.md)
 - [A kill or a full disk ate a file's marker](bugs/ready-marker-eaten.md)
@@ -374,6 +380,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A lost machine lost the unread files of its hot folders](bugs/collected-once-written.md)
 - [A map that replaced a relay billed that relay's last second at $0](bugs/replaced-relay-billed-at-zero.md)
 - [A map that was refused at a start, or by a coordinator, was not counted](bugs/refused-maps-go-uncounted.md)
+- [A map that was signed ahead hid missing pages, and narrowed the bound](bugs/map-signed-ahead-misleads-bill.md)
 - [A map that was taken on a full disk never got its audit line](bugs/audit-log-misses-a-map.md)
 - [A marked file passed one that was renamed in before it](bugs/marked-file-passes-renamed.md)
 - [A member of 0.3.1 copied a new group's identity, and took it over](bugs/old-release-copies-the-identity.md)
@@ -414,9 +421,11 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A node that was down for the end of its rotation stayed out while there was no coordinator](bugs/missed-rotation-keeps-a-node-out.md)
 - [A node that woke from a pause closed its own links](bugs/paused-node-closes-its-links.md)
 - [A page of names that could not be read gave blank entries](bugs/unreadable-page-gives-blanks.md)
+- [A page that was refused under a wrong clock was billed twice](bugs/wrong-clock-bills-a-page-twice.md)
 - [A passing shortage of disk space gave `413`, which is final](bugs/passing-shortage-gives-413.md)
 - [A paused member made a long poll miss the others' batches](bugs/paused-member-deafens-a-poll.md)
 - [A paused or slow member stopped the owner's other uploads](bugs/forwarder-holds-the-turnstile.md)
+- [A payment was stored after a void one whose name was forgotten](bugs/payment-outlives-its-void-predecessor.md)
 - [A peer forgot whom a takeover had left behind](bugs/new-key-lifts-the-fence.md)
 - [A peer gave receipts to members on 0.3.3 that were left behind](bugs/fence-passes-old-members.md)
 - [A peer that was down made `receive --all` crawl](bugs/down-peer-slows-receive-all.md)
@@ -433,6 +442,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A process that slept through its clone's start and a key rotation answered `422`](bugs/rotation-hides-a-clone.md)
 - [A proxy's password with `%20` was changed](bugs/percent-in-a-proxy-password.md)
 - [A reader that kept removing and making `inbox/PEER` got files twice](bugs/remade-inbox-doubles-files.md)
+- [A receipt said that a payment was stored after its expiry](bugs/receipt-dated-after-its-expiry.md)
 - [A receipt was signed for a resumed batch that was damaged](bugs/resumed-part-taken-on-trust.md)
 - [A receiver gave a receipt for a batch that it knew it had lost](bugs/receipt-for-batch-known-lost.md)
 - [A receiver on a backup older than the sender's names stayed stopped](bugs/old-backup-sticks-hot-folders.md)
@@ -465,6 +475,8 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A restart forgot a handover that neighbours had shown](bugs/restart-forgets-handover.md)
 - [A restart in a takeover set the best copy aside](bugs/restart-in-a-takeover.md)
 - [A restart went back to a map in which a revoked key was valid](bugs/restart-forgets-revocation.md)
+- [A restart within the second of a crash left no gap](bugs/quick-restart-hides-a-crash.md)
+- [A restore and a lost cursor handed files over twice](bugs/restore-and-lost-cursor-double-files.md)
 - [A restore or a revocation moved receipts out of their period](bugs/restored-sender-misdates-receipts.md)
 - [A restored coordinator refused the map that every node ran](bugs/restored-coordinator-cannot-read-later-statuses.md)
 - [A restored coordinator stayed on its backup's map, where a retired key could publish](bugs/restored-coordinator-stays-behind.md)
@@ -563,6 +575,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [After a group's owner was paused, the dashboard counted its traffic again](bugs/dashboard-counts-a-members-past-again.md)
 - [After a long outage, `422` outlasted the repair by up to 4 s](bugs/long-outage-keeps-422.md)
 - [After a power loss on btrfs, a file in `sent` was called withdrawn](bugs/sent-file-called-withdrawn.md)
+- [After a power loss on btrfs, an imported file was in the inbox again](bugs/btrfs-brings-back-an-imported-file.md)
 - [After a power loss, `receive` printed hundreds of paths again with no warning](bugs/receive-reprints-after-a-power-loss.md)
 - [After a power loss, one flipped bit dropped a second's accepted batches](bugs/flipped-bit-after-a-power-loss.md)
 - [After a price change, the ledger's own figures were `price_too_high`](bugs/price-change-disputes-ledgers-figures.md)
@@ -576,6 +589,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [After recovery from a stolen key, honest traffic stayed on the thief's ledger page](bugs/recovery-map-on-the-thiefs-page.md)
 - [After the coordinator's clock was set back, `history` hid outages](bugs/history-after-a-clock-is-set-back.md)
 - [After the recovery from a stolen operator's key, a bank was another firm for good](bugs/operator-key-recovery-strands-bank.md)
+- [Agreements raised the bill of a stoppable channel](bugs/agreements-raise-the-bill.md)
 - [An `in` bridge did not start where its machine's name did not resolve](bugs/bridge-resolves-its-host.md)
 - [An `rm -r` that failed on a new file collected the unread files](bugs/failed-rm-collects-unread.md)
 - [An `rm -r` that is interrupted among the held files collects them](bugs/interrupted-rm-collects-held-files.md)
@@ -594,6 +608,8 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [An invoice at three times the price was `ok`, if the price had since risen](bugs/invoice-passes-at-later-price.md)
 - [An invoice lost charges, and its totals were counted as fees](bugs/invoice-rows-misread.md)
 - [An invoice passed though its total left out its own credit](bugs/total-leaves-out-a-credit.md)
+- [An invoice with other carriers' links passed](bugs/invoice-with-rivals-links-passes.md)
+- [An invoice's currency was guessed from its words](bugs/invoice-currency-was-guessed.md)
 - [An old backup on a read-only disk answered look-ups by name](bugs/read-only-backup-answers-by-name.md)
 - [An old disk gave `accepted_through` for a channel that had left](bugs/old-disk-says-accepted-through.md)
 - [An old disk showed an outcome that a later disk had signed otherwise](bugs/takeover-calls-a-receipted-payment-void.md)
@@ -604,6 +620,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [An owner whose journal alone went back replaced two sound copies](bugs/old-journal-under-a-new-position.md)
 - [An owner with no route to a peer kept the shard while a long upload lasted](bugs/owner-waits-for-upload.md)
 - [An unusable `node_token_file` raised no alarm](bugs/node-token-reload-unreported.md)
+- [An upgrade locked the batches of a stoppable channel that had ended](bugs/upgrade-locks-an-ended-stoppable-channel.md)
 - [An upgrade sent a half rewritten file](bugs/upgrade-sends-rewritten-file.md)
 - [An upgraded receiver forgot names before it had their receipts](bugs/upgraded-inbox-loses-receipts.md)
 - [An upload that fitted the disk got `429`](bugs/streamed-upload-counts-twice.md)
@@ -688,6 +705,10 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [One bad bit in a page of names hid up to 128 sound batches](bugs/damaged-name-hides-sound-bytes.md)
 - [One bad bit on one member destroyed all three copies](bugs/damage-spreads-to-all-copies.md)
 - [One bad byte sent every later file to `failed/`, and they were then delivered](bugs/mended-fork-fails-files.md)
+- [One bank's page crashed the statement](bugs/page-crashes-the-statement.md)
+- [One bank's pages kept `bill` from ending](bugs/pages-stall-the-bill.md)
+- [One bank's statuses filled the coordinator's memory](bugs/statuses-fill-the-coordinator.md)
+- [One bank's word about a stranger made an overcharge `not_known`](bugs/strangers-word-shields-an-overcharge.md)
 - [One damaged volume of old receipts stopped `group create`](bugs/damaged-volume-blocks-founding.md)
 - [One damaged volume of old receipts stopped the whole gateway](bugs/damaged-volume-stops-gateway.md)
 - [One dead carrier and a restart stopped a session](bugs/one-dead-carrier-stops-session.md)
@@ -744,6 +765,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Starved relays in series give `422`, though no stall lasts 2.5 s](bugs/starved-relays-in-series.md)
 - [Status counts a copy on a removed member that it no longer lists](bugs/unlisted-members-copy-counts.md)
 - [Status raised a false alarm about etcd, and missed a true one](bugs/etcd-alarm-is-wrong.md)
+- [Stops and `history` refused the times of the product's own logs](bugs/stops-and-history-refuse-times.md)
 - [Subtotals in more forms were disputed, or hid an overcharge](bugs/subtotals-in-more-forms.md)
 - [The JMS bridge collected payments that never reached the queue](bugs/bridge-loses-under-flow-control.md)
 - [The JMS bridge delivered a void payment if its queue had an option](bugs/bridge-fails-into-its-own-queue.md)
@@ -752,6 +774,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [The JMS bridge hung on a backlog, and could block its whole broker](bugs/bridge-waits-for-its-own-memory.md)
 - [The JMS bridge sent a dropped payment again after its broker's restart](bugs/bridge-trusts-redelivered.md)
 - [The JMS bridge sent its token in clear off loopback](bugs/bridge-token-in-clear.md)
+- [The JMS bridge took its own collection for the staff's answer](bugs/bridge-takes-its-collection-for-the-staffs.md)
 - [The Java client got "void" for a batch that lost disks may have had](bugs/java-never-says-sent-before.md)
 - [The Java client never got a large file through a proxy that buffers](bugs/java-hangs-up-on-a-buffering-proxy.md)
 - [The SFTP page's loop imported files out of order](bugs/sftp-loop-passes-a-file.md)
@@ -780,6 +803,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [The lab called batches lost that it had only not read](bugs/lab-calls-unread-batches-lost.md)
 - [The lab made a bank's uplinks lossy when it had members](bugs/lab-plays-members-links-out-of-order.md)
 - [The lab reported a broken policy for a route that a liar chose](bugs/lab-blames-a-liars-route.md)
+- [The last invoice for a removed relay was `unknown_link`](bugs/removed-relays-invoice-is-disputed.md)
 - [The ledger counted bytes that terse links no longer sent](bugs/ledger-overcounts-terse-links.md)
 - [The ledger counted late symbols twice](bugs/top-ups-counted-twice.md)
 - [The leftovers of two takeovers were shuffled together](bugs/leftovers-interleave.md)
@@ -826,6 +850,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [With 39 busy sessions that count carriers, batches crossed a broken cut](bugs/many-carrier-sessions-refuse-late.md)
 - [With `--settle` on FUSE, a live writer's half file was sent](bugs/settle-on-fuse-takes-live-file.md)
 - [With `--settle`, a periodic `chmod -R` stopped an outbox](bugs/chmod-job-stops-settling.md)
+- [With a commit, standby sessions were planned onto a link at 160%](bugs/commit-overloads-a-standby-route.md)
 - [With a lost cursor, files that were being imported came again](bugs/lost-cursor-doubles-imports.md)
 - [With a lost cursor, one unreadable file in `done` stopped its inbox](bugs/unreadable-file-stops-a-new-cursor.md)
 - [With carriers dark, a gateway searched for excuses until it stopped reading its links](bugs/excuses-stall-the-gateway.md)
@@ -833,11 +858,13 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [With no birth times, a removed inbox passed for an emptied one](bugs/inbox-without-birth-time.md)
 - [With no fault, a standby session resent and paid the full surplus for 10 s](bugs/standby-leaves-a-sound-route.md)
 - [With workers, the audit log had false `renumber` lines and batches twice](bugs/workers-renumber-the-audit-log.md)
+- [Withdrawals and an expired file held up later payments](bugs/withdrawals-rest-a-channel.md)
 - [`--again` doubled payments that nobody had decided about](bugs/bridge-again-is-a-mode.md)
 - [`--check` passed an expired revocation list](bugs/check-passes-an-expired-list.md)
 - [`--check` passed settings with which the role does not start](bugs/check-skips-files.md)
 - [`--collect removed` collected the files of an inbox that was replaced during a look](bugs/inbox-replaced-during-a-look.md)
 - [`--each` and `map compare` left out a session that was slowed further](bugs/further-slowing-is-not-listed.md)
+- [`--most-unknown-dollars` failed a bill within its sum](bugs/most-unknown-dollars-fails-within-the-sum.md)
 - [`/onward` refused sound batches before a damaged one](bugs/onward-refuses-sound-batches.md)
 - [`422` went on after the relays were mended, while the peer was down](bugs/peer-down-keeps-422.md)
 - [`After` got `412` while its predecessor was being uploaded](bugs/after-misses-a-multipart-upload.md)
@@ -883,6 +910,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`map keys`, `fetch` and `compare` each left something out](bugs/map-commands-miss-keys-and-changes.md)
 - [`map publish --wait` repeated a `403` until its timeout](bugs/publish-repeats-a-403.md)
 - [`map publish --wait` said that every node had the map, though a member lacked it](bugs/waiting-member-hides-the-list.md)
+- [`may-stop` said yes beside a failure, and batches were then refused](bugs/may-stop-says-yes-beside-a-failure.md)
 - [`plan --each` missed a stall of small batches](bugs/each-judges-one-plan.md)
 - [`plan --scale` let a standby session grow twice as far as it can](bugs/scale-mixes-plans.md)
 - [`plan` showed other routes than the mesh ran](bugs/plan-breaks-ties-by-place.md)
@@ -913,6 +941,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`send` said "was refused" of a file that a paused member then delivered](bugs/send-says-refused-after-silent-member.md)
 - [`send` tried again an upload that a fork had dropped](bugs/send-repeats-a-dropped-upload.md)
 - [`status PEER` left out that peer's vanished files](bugs/peers-status-hides-its-vanished-files.md)
+- [`status` counted void payments as receipts](bugs/status-hides-void-payments.md)
 - [`status` said that compression would have saved 130%](bugs/compression-saves-over-everything.md)
 - [`store check` and `store salvage` did not read a member's folder](bugs/store-check-refuses-member.md)
 - [`store check` listed nothing once a segment was short or missing](bugs/store-check-stops-at-segment.md)
