@@ -52,6 +52,18 @@ TEST(WideFaults, ACarrierOfManyRelaysThatDropsGetsNoBatchRefused) {
   EXPECT_TRUE(mesh.drain(3s));
 }
 
+TEST(WideFaults, ARoundThatTakesSecondsIsNotReplacedByAnIdleCheck) {
+  constexpr int kWidth = 14;
+  const DrawnNetwork id(two_carriers(kWidth), 1000, 250);
+  StreamMesh mesh(id.network(), id.session(FailureUnit::kCarrier));
+  longest_wait_ms(mesh, 10s);
+  for (int relay = 0; relay < 2 * kWidth; ++relay)
+    mesh.misbehave(id[fmt::format("p{}{:02}", 1 + relay % 2, relay / 2)], Misbehaviour::kDrop);
+  // The first round tries several sets of routes, and each takes 1.5 s.
+  EXPECT_LT(longest_wait_ms(mesh, 40s), 8000);
+  EXPECT_TRUE(mesh.drain(10s));
+}
+
 TEST(WideFaults, ASlowCarrierGetsNoBatchRefused) {
   const DrawnNetwork id("a-p1 p1-p2 p2-p3 p3-b a-p4 p4-p5 p5-p6 p6-b a-q1 q1-q2 q2-q3 q3-b", 1000, 5);
   StreamMesh mesh(id.network(), id.session(FailureUnit::kCarrier));

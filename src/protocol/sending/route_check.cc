@@ -60,6 +60,11 @@ void RouteCheck::on_new_map() {
   stopped_.clear();
 }
 
+void RouteCheck::trace() {
+  // It would take the place of the round that batches wait for, which can outlast the gap between idle checks.
+  if (!is_renewing_) begin_round();
+}
+
 void RouteCheck::renew() {
   const Instant now = session_.context.now();
   if (now < session_.lease.renew_from()) return;

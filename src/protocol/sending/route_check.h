@@ -25,7 +25,7 @@ class RouteCheck {
   /// Batches need the lease. If it is near its end, rounds follow each other until one passes or nothing asks again.
   void renew();
   /// One round that no batch waits for.
-  void trace() { begin_round(); }
+  void trace();
   /// Whether the lease ends by then, and no round has left lately.
   [[nodiscard]] bool lapses_by(Instant when) const;
   /// When a round last began for batches.
