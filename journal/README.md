@@ -201,7 +201,9 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 
 ## Bugs that are open, in whole or in part
 
+- [A clock that has stepped often silences its gateway (open)](bugs/often-stepped-clock-silences-its-gateway.md)
 - [A coordinator that was down while a thief's maps were undone keeps them as those versions (open)](bugs/absent-coordinator-keeps-a-thiefs-maps.md)
+- [A fast clock at one takeover blocks the next (open)](bugs/fast-clock-at-a-takeover-blocks-the-next.md)
 - [A fault that could not be avoided held a session on stripes, whatever they cost](bugs/stripes-whatever-they-cost.md)
 - [A follower that stays too slow leaves its shard with two copies (open)](bugs/slow-follower-leaves-two-copies.md)
 - [A full btrfs kept only the first new map (partly open)](bugs/spare-files-run-out-on-btrfs.md)
@@ -210,6 +212,8 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A group whose disks all have 0 bytes left cannot collect to make room (open)](bugs/full-group-cannot-collect.md)
 - [A holder with a damaged copy waits for the other holder (open)](bugs/damaged-holder-waits-for-the-other.md)
 - [A hub that is short of a processor is slow to return](bugs/peers-traces-swamp-a-returning-hub.md)
+- [A large file never passes the members' buffering proxies (open)](bugs/large-file-never-passes-a-buffering-proxy.md)
+- [A large upload chases its shard round a sound group (open)](bugs/large-upload-chases-its-shard.md)
 - [A link that was far narrower than rented lost its connection (partly open)](bugs/narrow-path-loses-its-connection.md)
 - [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
 - [A member that restarts while a site is lost waits for it (open)](bugs/restart-while-a-site-is-lost.md)
@@ -226,6 +230,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Answers come late after a lag, or from a gateway that seldom runs (open)](bugs/answers-come-late-after-a-lag.md)
 - [Busy members took each other for dead](bugs/starved-members-are-taken-for-dead.md)
 - [Five small faults of the API and `receive`](bugs/more-api-leads.md)
+- [One bad bit loads a whole backlog into memory (open)](bugs/one-bad-bit-loads-a-backlog-into-memory.md)
 - [One relay's false word of a backlog kept a dead neighbour from being named](bugs/false-backlog-hides-a-dead-relay.md)
 - [Open: a sender's old backup forks if its peer keeps no receipts](bugs/old-backup-forks-without-vault.md)
 - [Plans far above the optimum on tight maps](bugs/plan-far-above-optimum.md)
@@ -242,7 +247,11 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Three forks come though the receiver's disk is sound (open)](bugs/forks-with-one-sound-disk.md)
 - [Two mixers can draw dependent weights (open)](bugs/mixers-draw-dependent-weights.md)
 - [Two very slow disks of three stop the sound member's shards (partly open)](bugs/two-slow-disks-stop-a-shard.md)
+- [`group create` pauses a gateway that has a stoppable backlog (open)](bugs/group-create-pauses-with-a-stoppable-backlog.md)
 - [`infeasible` came late, and batches crossed the broken cut](bugs/late-refusals.md)
+- [`may-stop` allows an uplink that leads to a dead relay (open)](bugs/may-stop-allows-an-uplink-to-a-dead-relay.md)
+- [`send --all` of a large file never ends when it is run again (open)](bugs/send-all-of-a-large-file-never-ends.md)
+- [`trace` says that a refused upload ended early (open)](bugs/trace-says-a-refused-upload-ended-early.md)
 
 ## Fixed bugs
 
@@ -271,6 +280,8 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A batch was accepted for a broken cut, with no check of its routes](bugs/accepted-without-a-check.md)
 - [A batch was judged when it was buffered, and not when it was signed](bugs/verdict-fixed-when-buffered.md)
 - [A batch was pending after its receipt](bugs/pending-after-receipt.md)
+- [A bridge sends a backlog with expiries singly](bugs/bridge-sends-a-backlog-singly.md)
+- [A bridge that waited for room filled its broker's heap](bugs/bridge-fills-its-brokers-heap.md)
 - [A busy link closed with no fault present](bugs/link-replaced-under-load.md)
 - [A carrier that took over a dead relay's id was still blamed for it](bugs/new-carrier-inherits-blame.md)
 - [A certificate with an RSA key of 2,047 bits got in](bugs/short-rsa-key-gets-in.md)
@@ -528,6 +539,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A slow member's network cut off a multipart request again and again](bugs/slow-member-cuts-off-multipart.md)
 - [A slow reader's download ended short](bugs/slow-download-is-cut.md)
 - [A spare JMS bridge sent later messages first](bugs/spare-bridge-overtakes.md)
+- [A spare with no way to the gateway kept the lock](bugs/spare-without-a-gateway-keeps-the-lock.md)
 - [A stale draft of a group took the place of a lone store](bugs/stale-draft-becomes-group.md)
 - [A standby showed again the files that were imported behind an unread one](bugs/standby-repeats-imported-files.md)
 - [A standby's report hid a vanished file from `status`](bugs/standby-hides-vanished-files.md)
@@ -614,6 +626,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [An old disk gave `accepted_through` for a channel that had left](bugs/old-disk-says-accepted-through.md)
 - [An old disk showed an outcome that a later disk had signed otherwise](bugs/takeover-calls-a-receipted-payment-void.md)
 - [An open fork went on ageing](bugs/fork-ages-while-stopped.md)
+- [An option that was left on answered a spare's question](bugs/leftover-again-answers-a-spare.md)
 - [An owner on 0.3.3 took a named channel for the unnamed one](bugs/old-owner-ignored-the-channel.md)
 - [An owner that had lost a sender's relays kept its shard for good](bugs/cut-off-owner-waits-for-absent-sender.md)
 - [An owner that had lost its relays kept its shards](bugs/owner-keeps-shard-without-relays.md)
@@ -674,6 +687,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Hot folders from a backup that fell between saving files and showing them showed them again](bugs/backup-between-saving-and-showing.md)
 - [Hot folders sent a departed bank's waiting file to another firm that got its id](bugs/waiting-files-go-to-a-newcomer.md)
 - [Hot folders with no copy of a peer's keys send a waiting file to a newcomer](bugs/folders-without-keys-trust-a-newcomer.md)
+- [Idle checks took the place of a slow round, for as long as a fault lasted](bugs/idle-check-replaces-a-slow-round.md)
 - [In a fork, `trace` denied every batch](bugs/trace-denies-forked-batches.md)
 - [In a group of four, one member's stop filled the other three disks](bugs/stand-in-overfills-its-disk.md)
 - [In a lab, `bill` called every stopped gateway's run missing](bugs/lab-hides-a-gateways-start.md)
@@ -812,6 +826,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [The manual's key rotation cut off an owner that got the second map late](bugs/rotation-cuts-off-late-owner.md)
 - [The manual's restore failed on a new machine](bugs/restore-fails-on-a-new-machine.md)
 - [The manual's rotation of the operator's key made the ledger unverified](bugs/rotation-unverifies-the-ledger.md)
+- [The manual's steps for a doubt doubled collected batches](bugs/steps-for-a-doubt-double-collected-batches.md)
 - [The manual's steps for lost operator keys failed](bugs/start-over-steps-fail.md)
 - [The old map's advice stalled a session, or billed 63 times the optimum](bugs/old-advice-outlives-map.md)
 - [The queue before a slow relay overflowed](bugs/slow-route-found-too-late.md)

@@ -16,4 +16,5 @@ In an ordinary channel, a leftover goes only when the earlier ones have been sen
 
 - It took any receipt of that id and bytes for the leftover's. A standing order repeats both, so `leftovers list` deleted the only copy of the later one. 0.7.0 had sent it. Now only a receipt at or past the leftover's number counts. An earlier one may be a namesake or the bank's own repeat, so the leftover is held until the staff name it.
 - It skipped the vault once the earlier leftovers had been dropped, though the bank's repeat may have taken their numbers. The bound now comes from all that was kept.
-- A leftover that was `After` a forgotten batch could never be sent. The vault now answers for the predecessor too. Only the tester's script shows that one.
+- A leftover that was `After` a forgotten batch could never be sent. The vault now answers for the predecessor too.
+- A third tester showed that this answer, filed under the predecessor's id, passed for any namesake: it deleted one leftover, and sent another whose own predecessor was withdrawn. It is now kept for each dependant, and must fit the predecessor's number.

@@ -4,7 +4,7 @@
 
 **Cause.** A status carries only the newest head, and that dates every batch under it.
 
-**Fix.** If a head is later than the expiry of a stored batch under it, the sender first fetches the receiver's earlier heads, as it does on a new channel. The receiver's thinning to one head a second now keeps any that an expiry needs. A receiver of 0.7.0 still thins them, so its dates can be up to a second late.
+**Fix.** If a head is later than the expiry of a stored batch under it, the sender first fetches the receiver's earlier heads, as it does on a new channel. The receiver's thinning to one head a second now keeps any that an expiry needs. So does the sender's, as it refills a receiver, which a second tester (a model) found missing. A receiver of 0.7.0 still thins them, so its dates can be up to a second late.
 
 **Cost.** A round trip for those receipts, and nothing otherwise.
 

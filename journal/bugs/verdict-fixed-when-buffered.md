@@ -8,6 +8,8 @@
 
 **Options that lost.** Asking again for each batch at signing would reopen for every change, and one `Batch-Sent-Before` changes all the batches before it: a mixed load would never be signed. Reopening for expiry has the same loop under overload.
 
+**Missed at first,** and found by a second tester (a model): the header on a new batch also doubts those before it, which may be buffered. They are now retracted if they are unsigned and not yet doubted, which happens to each at most once.
+
 **Cost.** Such a withdrawal holds up its channel for 250 ms and a round trip.
 
 **Still open.** Signed batches that were in flight during a cut are sent again when it heals, and can beat the new lane. The transport's stream is ordered, so only a new handshake could drop them.

@@ -51,8 +51,8 @@ using Batches = std::map<std::string, bank::Batch>;
 /// What an outbox says of some leftovers.
 struct Sent {
   Batches batches;
-  /// The ids of those that only its vault has.
-  std::set<std::string> forgotten;
+  /// By a leftover's file, what became of the batch that it is `After`, if only the vault knows.
+  std::map<std::filesystem::path, custody::Fate> forgotten_predecessors;
   /// By id, why one that it lacks may not be new to it.
   std::map<std::string, std::string_view> suspicions;
 };
@@ -82,12 +82,13 @@ Result<Vaulted> search_vault(bank::Client& client, const PeerChannel& to, const 
   return found;
 }
 
-void note_forgotten(const custody::Receipt& receipt, Sent& sent) {
-  sent.forgotten.insert(receipt.id);
-  sent.batches[receipt.id] = {.id = receipt.id,
-                              .sha256 = to_hex(receipt.sha256),
-                              .chain = to_hex(receipt.chain),
-                              .outcome = is_stopped(receipt.fate()) ? std::string(name_of(receipt.fate())) : ""};
+Status find_forgotten_predecessor(bank::Client& client, const Leftover& one, Sent& sent) {
+  RM_ASSIGN(const Vaulted found, search_vault(client, one.with, terms_of(one).after));
+  for (const custody::Receipt& receipt : found.receipts) {
+    if (one.predecessor_seq > 0 ? receipt.seq >= one.predecessor_seq : receipt.seq < one.seq)
+      sent.forgotten_predecessors[one.file] = receipt.fate();
+  }
+  return {};
 }
 
 Status find_forgotten(bank::Client& client, const Leftover& one, Sent& sent) {
@@ -97,7 +98,11 @@ Status find_forgotten(bank::Client& client, const Leftover& one, Sent& sent) {
     if (to_hex(receipt.sha256) != one.sha256) continue;
     // An earlier number is an earlier batch of that id, or the bank's own repeat after the takeover.
     is_suspect = true;
-    if (receipt.seq >= one.seq) note_forgotten(receipt, sent);
+    if (receipt.seq < one.seq) continue;
+    sent.batches[one.id] = {.id = one.id,
+                            .sha256 = one.sha256,
+                            .chain = to_hex(receipt.chain),
+                            .outcome = is_stopped(receipt.fate()) ? std::string(name_of(receipt.fate())) : ""};
   }
   if (is_suspect) sent.suspicions[one.id] = "the group may have delivered and forgotten it";
   return {};
@@ -109,16 +114,12 @@ Result<Hashes> find_sent(bank::Client& client, std::span<const Leftover> session
   ids.erase("");
   RM_ASSIGN(const bank::Page page, client.find_sent(session.front().with, std::vector(ids.begin(), ids.end())));
   for (const bank::Batch& batch : page.batches) sent.batches[batch.id] = batch;
-  std::set<std::string> searched{""};
-  const auto lacks = [&](const std::string& id) { return !sent.batches.contains(id) && searched.insert(id).second; };
+  for (const bank::Batch& batch : page.batches) ids.erase(batch.id);
   for (const Leftover& one : session) {
-    if (const std::string after = terms_of(one).after; page.forgotten_through > 0 && lacks(after)) {
-      RM_ASSIGN(const Vaulted found, search_vault(client, one.with, after));
-      if (!found.receipts.empty()) note_forgotten(found.receipts.back(), sent);
-    }
+    if (page.forgotten_through >= std::max<uint64_t>(one.predecessor_seq, 1) && ids.contains(terms_of(one).after))
+      RM_TRY(find_forgotten_predecessor(client, one, sent));
     // The bank may have sent it again under the number of an earlier leftover.
-    if (page.forgotten_through >= one.first_seq && lacks(one.id)) RM_TRY(find_forgotten(client, one, sent));
-    searched.insert(one.id);
+    if (page.forgotten_through >= one.first_seq && ids.contains(one.id)) RM_TRY(find_forgotten(client, one, sent));
     if (page.names_as_dropped(one.sha256)) sent.suspicions[one.id] = "it was dropped when a fork was resolved";
   }
   Hashes hashes;
@@ -151,7 +152,7 @@ std::string obstacle_to(const Leftover& one, const Result<std::string>& groups_h
 }
 
 /// Why a batch that the group lacks must never go, or nothing. `known` has the group's, and the earlier ones that can.
-std::string why_stopped(const Leftover& one, Hashes& known, Batches& sent) {
+std::string why_stopped(const Leftover& one, Hashes& known, Sent& sent) {
   if (one.is_withdrawn) return "it was withdrawn";
   if (!is_outbound(one)) return "";
   const custody::StopTerms terms = terms_of(one);
@@ -159,9 +160,12 @@ std::string why_stopped(const Leftover& one, Hashes& known, Batches& sent) {
   if (terms.expires_at &&
       *terms.expires_at <= std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now()))
     return fmt::format("it has expired. Ask {} whether it imported it, before you pay again", one.with.peer);
-  if (!terms.after.empty() && known[terms.after].empty())
+  const auto forgotten = sent.forgotten_predecessors.find(one.file);
+  const bool is_forgotten = forgotten != sent.forgotten_predecessors.end();
+  if (!terms.after.empty() && !is_forgotten && known[terms.after].empty())
     return fmt::format("it is After {:?}, which the group lacks and this member cannot send", terms.after);
-  if (!sent[terms.after].outcome.empty()) return fmt::format("it is After {:?}, which was stopped", terms.after);
+  if (is_forgotten ? is_stopped(forgotten->second) : !sent.batches[terms.after].outcome.empty())
+    return fmt::format("it is After {:?}, which was stopped", terms.after);
   return "";
 }
 
@@ -232,7 +236,7 @@ Result<std::vector<Doubt>> sift(const LeftoversOptions& options, bank::Client& c
       const bank::Batch resend = sent[one.id].chain != one.chain ? sent[one.id] : bank::Batch();
       if (one.problem.empty() && awaited[one.id] == one.sha256) {
         doubts.push_back({one, "", Doubt::Knowledge::kAwaited});
-      } else if (std::string why = hash && hash->empty() ? why_stopped(one, known, sent) : ""; !why.empty()) {
+      } else if (std::string why = hash && hash->empty() ? why_stopped(one, known, outbox) : ""; !why.empty()) {
         doubts.push_back({one, std::move(why), Doubt::Knowledge::kUnknown, true});
       } else if (hash == "" && one.problem.empty() && outbox.suspicions.contains(one.id)) {
         known[one.id] = one.sha256;
@@ -252,7 +256,7 @@ Result<std::vector<Doubt>> sift(const LeftoversOptions& options, bank::Client& c
         doubts.push_back({one, "", Doubt::Knowledge::kNamed});
       }
       if (!doubts.empty() && doubts.back().file == one.file)
-        doubts.back().follows_forgotten = outbox.forgotten.contains(terms_of(one).after);
+        doubts.back().follows_forgotten = outbox.forgotten_predecessors.contains(one.file);
     }
   }
   return doubts;

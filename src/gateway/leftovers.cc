@@ -44,17 +44,22 @@ Status note(const fs::path& folder, const custody::Salvaged& one, json::array& i
 Status read_index(const fs::path& folder, std::vector<Leftover>& all) try {
   RM_ASSIGN(const Bytes bytes, read_file(folder / kIndex, kMostIndexBytes));
   const json::value index = json::parse(as_text(bytes));
-  std::map<std::tuple<bool, std::string, std::string>, uint64_t> first_seqs;
+  /// Of one session's entries so far, even those that have been removed.
+  struct Seqs {
+    uint64_t first = 0;
+    std::map<std::string, uint64_t> by_id;
+  };
+  std::map<std::tuple<bool, std::string, std::string>, Seqs> sessions;
   for (const json::value& entry : index.as_array()) {
     const auto text = [&](std::string_view key) { return json::value_to<std::string>(entry.at(key)); };
-    const uint64_t first_seq = first_seqs
-                                   .try_emplace({entry.at("sent").as_bool(), text("peer"), text("channel")},
-                                                entry.at("seq").to_number<uint64_t>())
-                                   .first->second;
+    const auto seq = entry.at("seq").to_number<uint64_t>();
+    Seqs& seqs =
+        sessions.try_emplace({entry.at("sent").as_bool(), text("peer"), text("channel")}, Seqs{seq}).first->second;
+    if (!text("id").empty()) seqs.by_id[text("id")] = seq;
     if (!fs::exists(folder / text("file"))) continue;
     all.push_back({entry.at("sent").as_bool() ? custody::Side::kOutbox : custody::Side::kInbox,
                    {text("peer"), text("channel")},
-                   entry.at("seq").to_number<uint64_t>(),
+                   seq,
                    text("id"),
                    text("name"),
                    entry.at("bytes").to_number<uint64_t>(),
@@ -64,7 +69,8 @@ Status read_index(const fs::path& folder, std::vector<Leftover>& all) try {
                    folder / fs::path(text("file")).filename(),
                    text("problem")});
     if (entry.as_object().contains("more_details")) all.back().details.more = from_hex(text("more_details")).value();
-    all.back().first_seq = first_seq;
+    all.back().first_seq = seqs.first;
+    all.back().predecessor_seq = seqs.by_id[all.back().details.stop_terms().value_or(custody::StopTerms()).after];
     all.back().is_withdrawn = entry.as_object().contains("withdrawn");
     // The proof that a batch was stopped is no receipt.
     if (all.back().is_withdrawn) all.back().had_receipt = false;

@@ -26,6 +26,8 @@ struct Leftover {
   bool is_withdrawn = false;
   /// Of the first batch of its session that was kept with it, though that may since have been removed.
   uint64_t first_seq = 0;
+  /// Of the batch that it is `After`, if that was kept with it. Otherwise zero.
+  uint64_t predecessor_seq = 0;
 };
 
 /// As `group::Host::keep_leftovers`. A crash leaves all of a store's or none.

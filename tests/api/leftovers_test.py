@@ -202,6 +202,16 @@ class LeftoversTest(MeshTest):
         self.assertIn("may have delivered", held.stdout)
         self.assertTrue(self.file.exists())
 
+        # One that is After a forgotten batch can go, but not if that is only a namesake of one that was dropped.
+        for was_dropped in (False, True):
+            self.keep(True, {}, id="credit", seq=4, more_details=stop_terms(IN_2109, "x"))
+            index = self.file.with_name("index.json")
+            dropped = [order | {"file": "dropped"}] if was_dropped else []
+            index.write_text(json.dumps(dropped + json.loads(index.read_text())))
+            os.environ["RELAYMESH_TOKEN"] = a.token
+            listed = relaymesh("leftovers", "list", "--json", *self.options[:2], "--gateway", a.url).stdout
+            self.assertEqual([doubt["can_send"] for doubt in json.loads(listed)["in_doubt"]], [not was_dropped])
+
     def test_a_leftover_that_had_a_receipt_and_is_stopped_after_it_was_sent_is_in_doubt(self) -> None:
         lab = self.start(parallel_paths(3).set_channels("pay", "pay"), "--members", 3)
         a = lab.gateway("a.1")

@@ -29,6 +29,20 @@ class ExpiryTest(CaseTest):
         if repeat.status == 202:
             self.assertNotEqual(outcome.json()["error"], "void", "it is signed void")
 
+    def test_sent_before_counts_for_the_payments_that_are_pending_before_it(self) -> None:
+        mesh = self.mesh(terms=STOPPABLE).start()
+        pay = mesh["a"].channel("b", "pay")
+        pay.deliver("first")
+        mesh["b"].pause()
+        pay.await_state("peer_down")
+        expiry = time.time() + 6
+        pay.submit("earlier", headers=expiring_at(expiry))
+        self.assertEqual(pay.look_up("earlier", wait=1).status, 202)
+        pay.submit("later", headers={"Batch-Sent-Before": "true"})
+        sleep_until(expiry + 0.5)
+        mesh["b"].resume()
+        self.assertEqual(pay.outcome("earlier").json().get("error"), "stopped_in_doubt")
+
     def test_a_payment_that_expires_at_the_sender_is_void_though_the_receivers_clock_is_behind(self) -> None:
         """A payment is late if either clock says so. The receiver is paused until the sender's does."""
         mesh = self.mesh(terms=STOPPABLE)

@@ -133,6 +133,22 @@ TEST_F(Stopping, AReceiptIsDatedBeforeItsExpiryThoughStatusesWereLost) {
   }
 }
 
+TEST_F(Stopping, ARefilledReceiptIsDatedBeforeItsExpiry) {
+  for (const std::string& id : numbered("payment-", 10)) {
+    ASSERT_EQ(value_of(put_expiring(id, 300ms, 60s)).fate(), Fate::kStored);
+    time.run_for(100ms);
+  }
+  ASSERT_TRUE(collect(10));
+  time.run_for(15s);
+  restart(beta, {});
+  connect();
+  time.run_for(15s);
+  for (uint64_t seq = 1; seq <= 10; ++seq) {
+    const Receipt given = beta->proof(from_alpha, seq).value();
+    EXPECT_LT(given.stored.time, given.details.expires_at()) << seq;
+  }
+}
+
 TEST_F(Stopping, IsRefusedInAChannelThatTheMapDoesNotMark) {
   in_channel = "";
   EXPECT_THAT(put_expiring("a", 1h), IsRefused(kInvalid));

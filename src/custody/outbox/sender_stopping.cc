@@ -31,10 +31,14 @@ void Sender::withdraw(uint64_t seq) {
 }
 
 void Sender::doubt(uint64_t seq) {
-  renumbered_through_ = std::max(renumbered_through_, seq);
-  if (!is_streaming() || seq <= link_->doubted_from_start || !book_.chain().has(seq)) return;
-  const Read<EntryPtr> entry = book_.chain().at(seq);
-  if (entry && (*entry)->label.details.stop_terms()) retract(seq, "was said to have been sent before");
+  const uint64_t doubted = std::exchange(renumbered_through_, std::max(renumbered_through_, seq));
+  if (!is_streaming()) return;
+  const uint64_t begun = std::min(seq, link_->writer->last_begun());
+  // Those before it are doubted too, unless they have been signed.
+  const uint64_t spared = begun == seq ? 0 : std::max(doubted, link_->writer->last_signed());
+  if (begun <= std::max(spared, link_->doubted_from_start) || !book_.chain().has(begun)) return;
+  const Read<EntryPtr> entry = book_.chain().at(begun);
+  if (entry && (*entry)->label.details.stop_terms()) retract(begun, "came into doubt");
 }
 
 void Sender::retract(uint64_t seq, std::string_view change) {

@@ -275,6 +275,9 @@ Read<void> StreamWriter::write_record(Part& part) {
   RM_ASSIGN(const std::optional<Record> record, next_record());
   aborted_ = !record;
   record ? codec_.write(part.records, *record) : abort_("the receiver collected batches that it did not have");
+  if (const auto* name = record ? std::get_if<NameRecord>(&*record) : nullptr;
+      name != nullptr && !is_stopped(name->label.fate))
+    first_expiry_ = std::min(first_expiry_, name->label.details.expires_at().value_or(first_expiry_));
   RM_ASSIGN(old_head_, take_old_head());
   return {};
 }
@@ -355,7 +358,9 @@ Read<std::optional<OldHeadRecord>> StreamWriter::take_old_head() {
   const OldHeadRecord record{head->stored, *head->sent};
   if (seq_ >= names_through_) return record;
   RM_ASSIGN(const std::optional<SignedHead> next, head_over(seq_ + 1));
-  if (next && next->seq <= names_through_ && stored_in_one_second(*head, *next)) return std::nullopt;
+  if (next && next->seq <= names_through_ && stored_in_one_second(*head, *next) && next->stored.time <= first_expiry_)
+    return std::nullopt;
+  first_expiry_ = SigningTime::max();
   return record;
 }
 

@@ -121,6 +121,8 @@ class StreamWriter {
   /// The receiver has lost the heads in (after, through].
   uint64_t old_heads_after_;
   uint64_t old_heads_through_;
+  /// Of the stored names since the last of those that was sent. A later head must not date their receipts.
+  SigningTime first_expiry_ = SigningTime::max();
   /// The next record, if there is one.
   std::optional<OldHeadRecord> old_head_;
   std::optional<CollectedRecord> mark_to_restore_;
