@@ -9,3 +9,5 @@
 **A wrong guess.** The first fix added the withdrawn batches to those that the staff had named. A second tester (a model) got past it in four ways: a withdrawal after the list was cached, a predecessor that had expired, a chain of two steps, and damaged bytes.
 
 **Tests.** `Stopping.AWithdrawnBatchThatAResolutionLeavesOutStillStopsItsRepeatAndItsSuccessor` and `Stopping.AResolutionKeepsWhatIsWithdrawnOrExpiresDuringTheForkThoughItsBytesAreDamaged`.
+
+**Still open.** The command prints "resending" for a stopped batch that the staff named. The API shows no outcome until the peer has signed it.

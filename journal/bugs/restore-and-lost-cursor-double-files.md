@@ -15,3 +15,5 @@
 **Tests.** The two of `RestoredStore` that end in `IfThatHasLostItsPosition`.
 
 **Changed test.** In `RestartsGiveAnotherCollectorADoubtAndTheLastNone`, the last collector now gives a stamp. With none, the test asserted this bug.
+
+**Missed at first,** and found by a second tester (a model). A client that retries takes its lease before the sender is heard, so it was told only of what the old disk had, and it kept that lease. Such a lease now ends if the sender shows later batches: `RestoredStore.EndsALeaseThatWasTakenWithNoPositionOnceTheSenderShowsLaterBatches`.

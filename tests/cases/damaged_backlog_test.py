@@ -1,10 +1,11 @@
-"""docs/limits.md: a backlog takes a few bytes of memory for each batch."""
+"""A backlog in which one batch cannot be read."""
 
 import os
 
+from channel import insist
 from known_bug import known_bug
 from nodes import Node
-from plain_mesh import CaseTest
+from plain_mesh import STOPPABLE, CaseTest
 from waiting import awaited
 
 
@@ -35,3 +36,21 @@ class DamagedBacklogTest(CaseTest):
         mesh["b"].start()
         awaited(lambda: to_b.state() == "forked" or to_b.look_up("report").status == 200, "the report had its turn")
         self.assertLess(a.memory_mib("VmHWM") - before, 150, "the backlog was loaded into memory")
+
+    @known_bug("it says that it resends a withdrawn payment")
+    def test_a_resolution_does_not_say_that_it_resends_a_stopped_payment(self) -> None:
+        mesh = self.mesh(terms=STOPPABLE).start()
+        a, pay, report = mesh["a"], mesh["a"].channel("b", "pay"), os.urandom(5000)
+        pay.deliver("first")
+        mesh["b"].stop()
+        pay.submit("report", report)
+        pay.submit("debit")
+        insist(lambda: pay.withdraw("debit"), 202)
+        a.stop()
+        flip_a_bit(a, report)
+        a.start()
+        mesh["b"].start()
+        awaited(lambda: pay.request("GET", "forks/b").json().get("forked"), "the report had its turn")
+        printed = a.command("fork", "resolve", "b", "--channel", "pay", "--resend-all", check=True).stdout
+        self.assertEqual(pay.outcome("debit").status, 410)
+        self.assertNotIn("resending  debit", printed, "it says that it resends a withdrawn payment")

@@ -57,6 +57,15 @@ TEST_F(RestoredStore, TellsItsLastCollectorWhatItMayHaveHadIfThatHasLostItsPosit
   EXPECT_EQ(take("only").lost_through, 5);
 }
 
+TEST_F(RestoredStore, EndsALeaseThatWasTakenWithNoPositionOnceTheSenderShowsLaterBatches) {
+  hand_over("only", 1);
+  restore_after_a_later_batch_is_handed_over_by("only");
+  const LeaseId early{take("only").number, "only"};
+  let_the_sender_return();
+  EXPECT_FALSE(renew(early, {5}).value());
+  EXPECT_EQ(take("only").lost_through, 5);
+}
+
 TEST_F(RestoredStore, TellsTheHolderOfAnOpenLeaseWhatItMayHaveHadIfThatHasLostItsPosition) {
   const LeaseId only{take("only").number, "only"};
   ASSERT_TRUE(claim(only, 1));

@@ -115,7 +115,8 @@ void CollectorLease::grant(const LeaseRequest& request, Reply<Taken> reply) {
   // The last collector needs to hear what is presumed of it only if it has lost its position, and its stamp with that.
   if (request.stamp == 0 && handed.by == request.collector)
     grant.lost_through = std::max(grant.lost_through, handed.presumed);
-  if (request.stamp == 0 && start_ == Start::kUnheard && alias_of(request.collector) == alias_at_start_)
+  relies_on_disk_ = request.stamp == 0 && start_ != Start::kCaughtUp && alias_of(request.collector) == alias_at_start_;
+  if (relies_on_disk_ && start_ == Start::kUnheard)
     grant.lost_through = std::max(grant.lost_through, durable_at_start_);
   if (grant.claimed.stamp == 0) grant.claimed.stamp = request.stamp;
   if (request.collector != last.collector) {

@@ -153,6 +153,8 @@ class CollectorLease {
   Instant heard_at_;
   /// The holder may have made claims before this start.
   bool lacks_claims_ = true;
+  /// The holder gave no position, and was told of its last run only what this disk had as it started.
+  bool relies_on_disk_ = false;
   /// The last batch when this start had caught up.
   std::optional<uint64_t> last_at_start_;
 };

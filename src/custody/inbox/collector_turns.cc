@@ -164,7 +164,8 @@ void CollectorLease::presume_lost_run(uint64_t through) {
   if (alias_at_start_.empty() || through <= book_.collected()) return;
   LeaseRecord lease = book_.lease();
   const bool is_open = lease.term > Duration();
-  if (is_open && alias_of(lease.collector) == alias_at_start_) {
+  const bool was_told_too_little = relies_on_disk_ && through > durable_at_start_;
+  if (is_open && alias_of(lease.collector) == alias_at_start_ && !was_told_too_little) {
     lease.handed.add(lease.collector, {0, lease.claimed.stamp}, through, new_stamp());
     return book_.set_lease(std::move(lease));
   }
