@@ -962,6 +962,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`store check` listed nothing once a segment was short or missing](bugs/store-check-stops-at-segment.md)
 - [`store salvage` did not say that a payment was `After` a withdrawn one](bugs/salvage-leaves-out-after.md)
 - [`tar` stranded marked files](bugs/tar-strands-marked-files.md)
+- [`trace` exited with 0 for a batch in doubt](bugs/trace-succeeds-for-a-batch-in-doubt.md)
 - [`trace` showed the peer's file in place of one in doubt](bugs/trace-hides-fork-behind-namesake.md)
 - [`trace` showed yesterday's file with no warning while the hot folders were dead](bugs/trace-hides-stopped-folders.md)
 - [`trace` showed yesterday's file, with no word of what held up today's](bugs/trace-shows-yesterdays-file.md)

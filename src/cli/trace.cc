@@ -45,11 +45,12 @@ Status trace(const TraceOptions& options) {
       client.get(bank::peer_path("trace", options.peer, "/" + io::percent_encode(options.id) + query), "/batches"));
   if (options.json) {
     fmt::print("{}\n", json::serialize(found));
-    return {};
+  } else {
+    for (const json::value& batch : bank::list_at(found, "/batches")) print_batch(options.peer.peer, batch);
+    for (const json::value& warning : bank::list_at(found, "/warnings"))
+      fmt::print("Warning: {}\n", text_at(warning, ""));
   }
-  for (const json::value& batch : bank::list_at(found, "/batches")) print_batch(options.peer.peer, batch);
-  for (const json::value& warning : bank::list_at(found, "/warnings"))
-    fmt::print("Warning: {}\n", text_at(warning, ""));
+  if (text_at(found, "/batches/0/state") == "in_doubt") return fail("the latest batch of that name is in doubt");
   return {};
 }
 

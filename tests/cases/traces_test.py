@@ -1,8 +1,8 @@
-"""`trace` tells the staff why a batch was not accepted."""
+"""`trace` tells the staff why a batch was not accepted, or not delivered."""
 
-from channel import insist
+from channel import expiring_in, insist
 from known_bug import known_bug
-from plain_mesh import CaseTest
+from plain_mesh import STOPPABLE, CaseTest
 
 
 class TracesTest(CaseTest):
@@ -20,3 +20,13 @@ class TracesTest(CaseTest):
         said = a.command("trace", "b", "payment").stderr
         self.assertIn("not accepted", said)
         self.assertNotIn("ended early", said, "the refusal is blamed on the client")
+
+    def test_trace_fails_for_a_batch_in_doubt(self) -> None:
+        a = self.mesh(terms=STOPPABLE).start()["a"]
+        pay = a.channel("b", "pay")
+        pay.deliver("first")
+        insist(lambda: pay.decide("payment", headers=expiring_in(-1) | {"Batch-Sent-Before": "true"}), 410)
+        self.assertEqual(a.command("trace", "b", "first", "--channel", "pay").returncode, 0)
+        for form in ((), ("--json",)):
+            done = a.command("trace", "b", "payment", "--channel", "pay", *form)
+            self.assertEqual((done.returncode, "in_doubt" in done.stdout), (1, True))
