@@ -50,7 +50,7 @@ class DamagedBacklogTest(CaseTest):
         flip_a_bit(a, report)
         a.start()
         mesh["b"].start()
-        awaited(lambda: pay.request("GET", "forks/b").json().get("forked"), "the report had its turn")
+        awaited(lambda: bool(pay.request("GET", "forks/b").json().get("forked")), "the report had its turn")
         printed = a.command("fork", "resolve", "b", "--channel", "pay", "--resend-all", check=True).stdout
         self.assertEqual(pay.outcome("debit").status, 410)
         self.assertNotIn("resending  debit", printed, "it says that it resends a withdrawn payment")
