@@ -838,6 +838,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [The upgrade guessed which of the keys that 0.2.0 had withdrawn were stolen](bugs/upgrade-misjudges-old-keys.md)
 - [The upgrade held files that 0.2.0 had never sent](bugs/upgrade-holds-unsent-files.md)
 - [Three requests that were judged wrongly](bugs/small-api-leads.md)
+- [Three tests did not wait for what they relied on](bugs/three-tests-raced.md)
 - [Three ways in which a group stayed weak](bugs/three-stalls-of-a-group.md)
 - [Tidying a hot folder away stopped sending](bugs/removed-folder-stops-sending.md)
 - [Tidying the empty `inbox/PEER` away threw away each download](bugs/tidy-starves-inbox.md)

@@ -83,6 +83,9 @@ class Collectors(TwoBanks):
         folders = self.run_collector("folders", self.files / root)
         self.send_some(count)
         eventually(lambda: len(contents_of(self.inbox(root))) == count, "they were shown")
+        # A copy of the cursor from before that would have those files in doubt too.
+        cursor = self.files / root / ".relaymesh/from/bank-a/cursor.json"
+        eventually(lambda: not json.loads(cursor.read_text())["unshown"], "the cursor had them as handed over")
         return folders
 
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -35,6 +36,8 @@ class AuditsTest(CaseTest):
                 time.sleep(0.5)
         for client in clients:
             client.result()
+        # The log follows the store, and a stop leaves the rest to the next start.
+        awaited(lambda: set(re.findall(r'"id":"(\w+)","bytes"', log.read_text())) >= set(accepted), "all were logged")
         a.stop()
         lines = [json.loads(line) for line in log.read_text().splitlines()]
         self.assertNotIn("renumber", {line["action"] for line in lines}, "the log says that the store went back")

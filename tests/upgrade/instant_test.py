@@ -29,12 +29,15 @@ class MixedInstantTest(TwoBanks):
 
         for sender, receiver in (("a", "b"), ("b", "a")):
             source, sink = self.lab.gateway(sender), self.lab.gateway(receiver)
+            eventually(lambda: source.request("GET", f"/v1/outbox/{receiver}?channel=pay").status == 200,
+                       "the channel had caught up since the restart")
             file = os.urandom(20_000_000)
             with ThreadPoolExecutor() as threads:
                 receipt = threads.submit(source.send, receiver, "file", file)
                 for seq in range(1, 21):
                     payment, query = os.urandom(2000), f"?channel=pay&wait={PATIENCE_S}"
-                    self.assertEqual(source.request("PUT", f"/v1/outbox/{receiver}/{seq}{query}", payment).status, 200)
+                    answer = source.request("PUT", f"/v1/outbox/{receiver}/{seq}{query}", payment)
+                    self.assertEqual(answer.status, 200, f"payment {seq} from {sender}: {answer.body!r}")
                     self.assertEqual(sink.request("GET", f"/v1/inbox/{sender}/{seq}{query}").body, payment)
                 self.assertTrue(sink.read(sender, receipt.result()["seq"]) == file)
             self.assertEqual(sum(samples(sink, "inbox_undecodable_generations_total").values()), 0)
