@@ -483,6 +483,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A replaced machine that returned ignored the proof of its replacement](bugs/replaced-gateway-ignores-dismissal.md)
 - [A replaced signer's map passed with the present `operator.pub`](bugs/replaced-signer-passes-the-present-file.md)
 - [A replay hid a segment that was cut short](bugs/replay-hides-a-short-segment.md)
+- [A request to fetch vanished files outlived another collector's turn](bugs/stale-fetch-repeats-files.md)
 - [A restart forgot a handover that neighbours had shown](bugs/restart-forgets-handover.md)
 - [A restart in a takeover set the best copy aside](bugs/restart-in-a-takeover.md)
 - [A restart went back to a map in which a revoked key was valid](bugs/restart-forgets-revocation.md)

@@ -83,10 +83,13 @@ class Collectors(TwoBanks):
         folders = self.run_collector("folders", self.files / root)
         self.send_some(count)
         eventually(lambda: len(contents_of(self.inbox(root))) == count, "they were shown")
-        # A copy of the cursor from before that would have those files in doubt too.
-        cursor = self.files / root / ".relaymesh/from/bank-a/cursor.json"
-        eventually(lambda: not json.loads(cursor.read_text())["unshown"], "the cursor had them as handed over")
         return folders
+
+    @staticmethod
+    def copy_at_rest(cursor: Path) -> bytes:
+        """A copy from before a hand-over is recorded would have those files in doubt too."""
+        eventually(lambda: not json.loads(cursor.read_text())["unshown"], "the cursor had them as handed over")
+        return cursor.read_bytes()
 
 
 class LoneGatewayTest(Collectors):
@@ -285,7 +288,7 @@ class LoneGatewayTest(Collectors):
     def test_a_cursor_that_goes_back_as_the_gateway_restarts_doubts_what_was_shown_since(self) -> None:
         first = self.show_in_hot_folders("first", 1)
         cursor = self.files / "first/.relaymesh/from/bank-a/cursor.json"
-        backup = cursor.read_bytes()
+        backup = self.copy_at_rest(cursor)
         self.send_some(2)
         eventually(lambda: numbers_in(self.inbox("first")) == [1, 2, 3], "they were shown")
         for path in self.inbox("first").iterdir():
@@ -303,7 +306,7 @@ class LoneGatewayTest(Collectors):
     def test_files_that_an_old_cursor_has_doubted_are_not_shown_when_a_later_one_is_put_back(self) -> None:
         first = self.show_in_hot_folders("first", 1)
         cursor = self.files / "first/.relaymesh/from/bank-a/cursor.json"
-        old = cursor.read_bytes()
+        old = self.copy_at_rest(cursor)
         self.send_some(1)
         eventually(lambda: numbers_in(self.inbox("first")) == [1, 2], "it was shown")
         first.stop()
@@ -312,6 +315,26 @@ class LoneGatewayTest(Collectors):
             cursor.write_bytes(backup)
             self.stop_at_doubt("first")
         self.assertEqual(numbers_in(self.inbox("first")), [1])
+
+    def test_a_request_to_fetch_lapses_if_another_collector_shows_those_files_first(self) -> None:
+        """A file that is still staged makes the first take the lease before it looks at the requests."""
+        root = self.files / "first"
+        self.show_in_hot_folders("first", 2).stop()
+        shutil.rmtree(self.inbox("first"))
+        self.inbox("first").symlink_to(self.enterContext(tempfile.TemporaryDirectory(dir="/dev/shm")))
+        self.send_some(1)
+        first = self.run_collector("folders", root)
+        first.await_word("cannot move")
+        first.stop()
+        self.inbox("first").unlink()
+        self.b.command("files", "fetch", root, "bank-a", "1", "2")
+        self.stop_at_doubt("second")
+        self.settle("second", "again", "--all")
+        second = self.run_collector("folders", self.files / "second")
+        eventually(lambda: numbers_in(self.inbox("second")) == [1, 2, 3], "the second had shown them")
+        second.stop()
+        self.stop_at_doubt("first")
+        self.assertEqual(numbers_in(self.inbox("first")), [])
 
     def test_a_settlement_lapses_if_another_collector_shows_those_files_first(self) -> None:
         self.show_in_hot_folders("first", 2).stop()

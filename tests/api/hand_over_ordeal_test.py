@@ -112,7 +112,12 @@ class HandOverOrdeal(collectors_test.Collectors):
         if not (place.own / "cursor.json").exists():
             return
         where = (place.root, "bank-a")
-        self.answer(self.b.command("files", "settle", *where), ("settle", *where, "done"), ("settle", *where, "again"))
+        in_doubt = self.b.command("files", "settle", *where)
+        # The bank would not lack one that its importer has yet to take from the inbox.
+        for path in place.files() if place.rule == "done" else []:
+            if path.name[:12] in {name[:12] for name in in_doubt.split()}:
+                path.unlink()
+        self.answer(in_doubt, ("settle", *where, "done"), ("settle", *where, "again"))
         if place.rule != "printed":
             self.answer(self.b.command("files", "vanished", *where), ("done", *where), ("fetch", *where))
 

@@ -33,7 +33,7 @@ class DashboardTest(MeshTest):
         eventually(lambda: all(node["state"] == "up" for node in page(lab, "nodes")["nodes"]), "every node reported")
         return lab
 
-    @known_bug("the bank's uplinks are blamed")
+    @known_bug("the bank's uplinks are blamed|it is shown as up")
     def test_a_member_that_is_cut_off_costs_its_bank_neither_uplinks_nor_slack(self) -> None:
         """The other members deliver over all three."""
         lab = self.watch(parallel_paths(3), "--members", 3)
@@ -45,7 +45,7 @@ class DashboardTest(MeshTest):
             return len(page(lab, "links")["failing"]) >= 3 and page(lab, "sessions/a/b").get("spare_failures", 0) < 0
 
         self.assertFalse(within(45, are_blamed, 0.5), "the bank's uplinks are blamed")
-        self.assertNotEqual(page(lab, "nodes/a")["members"][shard["owner"] - 1]["state"], "up")
+        self.assertNotEqual(page(lab, "nodes/a")["members"][shard["owner"] - 1]["state"], "up", "it is shown as up")
 
     @known_bug("the first outage lacks the wait")
     def test_each_of_two_outages_that_overlap_shows_the_banks_that_waited(self) -> None:

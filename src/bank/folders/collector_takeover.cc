@@ -42,6 +42,9 @@ Status Collector::take_over(const Lease::Grant& grant) {
   RM_ASSIGN(const SeqSet staged, staging_.waiting());
   const SeqSet to_come = staged + cursor_.missing + SeqSet::interval_type::left_open(cursor_.seq, others);
   const SeqSet doubted = (to_come + cursor_.in_doubt) & batches_through(unheard);
+  // The staff may have asked for vanished files before the others handed them over.
+  if (const SeqSet shown = cursor_.unread & batches_through(unheard); !shown.empty())
+    RM_TRY(doubts_.reopen(shown - doubted));
   Cursor next = cursor_;
   next.turn.collector = lease_->collector();
   next.turn.others_stamp = grant.others_stamp;

@@ -114,7 +114,8 @@ Status Doubts::carry_out(uint64_t seq, const Traces& traces, Cursor& next) const
 Status Doubts::reopen(const SeqSet& batches) const {
   RM_ASSIGN(const auto files, list_numbered(inbox_.own));
   for (const NumberedFile& file : files) {
-    const bool is_again = file.separator == kSettlementMark && file.name == word_for(Settlement::kAgain);
+    const bool is_again = (file.separator == kSettlementMark && file.name == word_for(Settlement::kAgain)) ||
+                          (file.separator == kRequest && file.name == kFetchAgain);
     if (is_again && icl::contains(batches, file.number)) RM_TRY(remove_file(file.path));
   }
   return {};

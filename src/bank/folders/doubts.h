@@ -25,7 +25,8 @@ class Doubts {
   /// For the collector. Adds the doubts that `Staging` has noted, and carries out the settlements of the batches that
   /// the cursor has passed. It calls `save` if that changes the cursor, and may be interrupted anywhere.
   Status review(const Cursor& cursor, const std::function<Status(Cursor)>& save) const;
-  /// Withdraws any `again` for these batches that is yet to be carried out, since the bank may have had them since.
+  /// Withdraws any `again` or `fetch` for these batches that is yet to be carried out. The bank may have had them
+  /// since.
   [[nodiscard]] Status reopen(const SeqSet& batches) const;
   /// Fails, and says what the staff can do, if the next batch to be handed over is in doubt.
   [[nodiscard]] Status check(const Cursor& cursor, const PeerChannel& peer) const;
