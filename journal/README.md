@@ -271,6 +271,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A bad relay and late honest ones cost a resend within z](bugs/resend-within-z.md)
 - [A bad sector with no batch in it stopped a start and `store salvage`](bugs/bad-sector-stops-a-start.md)
 - [A bank could forge its peer's side of the chain](bugs/bank-forges-chain.md)
+- [A batch conflicted with itself while its group was upgraded](bugs/batch-conflicts-with-itself-in-an-upgrade.md)
 - [A batch in doubt was called stored](bugs/doubted-file-filed-as-sent.md)
 - [A batch larger than one member's whole disk got `429` for ever](bugs/small-member-gives-429.md)
 - [A batch of the size that `413` named got `429` for ever](bugs/429-for-ever-under-413-limit.md)

@@ -98,6 +98,18 @@ TEST_F(BatchProperties, FollowWhatAnIdlePeerReads) {
   EXPECT_THAT(put_with("stated", {{"a", "b"}}), HasReceipt(1));
 }
 
+TEST_F(BatchProperties, ThatAnOldOwnerMayHaveDroppedAreNoConflictOnARepeat) {
+  const auto format = std::make_shared<uint64_t>(custody::kDatedLabels);
+  alpha.options.label_format = [format] { return *format; };
+  alpha.options.is_member = true;
+  restart(alpha);
+  connect();
+  ASSERT_THAT(put_with("payment", {}), HasReceipt(1));
+  EXPECT_THAT(put_with("payment", {{"a", "b"}}), HasReceipt(1));
+  *format = custody::kNewestLabels;
+  EXPECT_THAT(put_with("payment", {{"a", "b"}}), IsRefused(kIdConflict));
+}
+
 TEST_F(BatchProperties, OfTheLargestSizeSurviveLostDisksAndAreFoundInTheVault) {
   const std::vector<std::string> ids = numbered("pay-", 600);
   for (const std::string& id : ids) ASSERT_THAT(put_with(id, largest(id), {}, 0s), IsNotYet());

@@ -588,12 +588,17 @@ Outcome<Label> Outbox::number(Incoming& incoming) {
   RM_ASSIGN(const std::optional<uint64_t> seq, seq_of(id));
   if (seq) {
     RM_TRY(check_same(*seq, label));
-    RM_TRY(check_same_properties(*seq, asked.properties));
+    // An old member may be passing on again the very request that an old owner stored without its details.
+    const bool may_be_stripped = context_.options.is_member &&
+                                 context_.options.label_format() < kLabelsWithProperties &&
+                                 book_.label_format() < kLabelsWithProperties;
+    if (!may_be_stripped) RM_TRY(check_same_properties(*seq, asked.properties));
     // Each try may count its expiry from another moment, so only the lack of one is a conflict.
-    if (asked.expires_at && book_.chain()
-                                .info(*seq)
-                                .map([](const BatchInfo& first) { return !first.details.expires_at(); })
-                                .value_or(false)) {
+    if (asked.expires_at && !may_be_stripped &&
+        book_.chain()
+            .info(*seq)
+            .map([](const BatchInfo& first) { return !first.details.expires_at(); })
+            .value_or(false)) {
       if (!is_cut_off()) RM_TRY(check_current());
       return custody::deny(Code::kIdConflict,
                            "batch {} to {} has this name and these bytes, and no expiry. Repeat it without one, or "
