@@ -9,3 +9,5 @@
 | `upgrade_instant` | Its first payment came before the restarted gateway had caught up, and got `503`. On starved cores that happened in 10 runs of 60, and in 5 of 48 on 0.7.0 | The channel has caught up. 120 runs of 120 then passed |
 
 Their assertions are unchanged.
+
+A fourth, `test_unread_files_outlive_their_machine_and_any_folder_can_be_tidied_away`, failed once under the sanitizers. By reading it raced as the second did: it took the folders away before the hand-over was recorded, which puts those files in doubt. It now waits for the same record.

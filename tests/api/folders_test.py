@@ -1,5 +1,6 @@
 """The hot folders with their default rules, as a bank's staff and programs treat them."""
 
+import json
 import shutil
 import unittest
 from contextlib import suppress
@@ -62,6 +63,9 @@ class FoldersTest(TwoBanks):
         self.assertEqual(contents_of(self.inbox), {})
         self.b.command("files", "settle", self.files / "bank-b", "bank-a", "again", "--all")
         self.await_inbox({2: ("b", b"1"), 3: ("c", b"1")})
+        # With no record of their hand-over they would be in doubt, and not vanished.
+        cursor = self.files / "bank-b/.relaymesh/from/bank-a/cursor.json"
+        eventually(lambda: not json.loads(cursor.read_text())["unshown"], "the cursor had them as handed over")
         for bank in ("bank-a", "bank-b"):
             (self.files / bank).rename(self.files / f"{bank}.old")
         eventually(self.at("outbox").exists, "the outbox was made again")
