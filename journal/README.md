@@ -629,6 +629,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [An old disk showed an outcome that a later disk had signed otherwise](bugs/takeover-calls-a-receipted-payment-void.md)
 - [An open fork went on ageing](bugs/fork-ages-while-stopped.md)
 - [An option that was left on answered a spare's question](bugs/leftover-again-answers-a-spare.md)
+- [An outsider could wrap a secret as a tag, and guess it from compressed sizes](bugs/secret-wrapped-as-a-tag.md)
 - [An owner on 0.3.3 took a named channel for the unnamed one](bugs/old-owner-ignored-the-channel.md)
 - [An owner that had lost a sender's relays kept its shard for good](bugs/cut-off-owner-waits-for-absent-sender.md)
 - [An owner that had lost its relays kept its shards](bugs/owner-keeps-shard-without-relays.md)

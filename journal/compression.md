@@ -85,14 +85,59 @@ It stayed off until an independent tester (a model) had tried to recover secrets
 | Guessing an account digit by digit, from an escaped line | 8 digits of 9 accounts in 12 | No signal for any |
 | Whether a right guess shows, for a surname and an IBAN in 25 shapes: other batches, raw markup on one side, attributes, CDATA across a chunk's edge, comments, entities, UTF-16, CSV | 47 of 50 | 1 of 50: a surname between a raw `<` and `>`, which is the hole below |
 
-### The hole that is left
+### The hole in 0.6.0 and 0.7.0
 
 If a sender escapes nothing, an outsider can wrap a secret as a tag. No lexer can tell that from the sender's own tags, since the bytes are the same.
 The prototype kept account numbers out of names, but not out of `xmlns="urn:..."`. Now no markup has six digits in a row, and `CompressedSizes` wraps accounts both ways.
 
 That test, or its neighbours, failed for each of five planted faults: no state across chunks, none after a resumption, a class for a cut value, and either limit on digits lifted.
 
-Two ways to close the rest were weighed, and not built. A fixed vocabulary of tags would, but other XML would then gain nothing. To require that tags nest makes the end tag itself a test of the whole secret, and leaves empty elements and attributes open.
+A surname or a short code stayed exposed. To require that tags nest would make the end tag itself a test of the whole secret, and leave empty elements and attributes open.
+
+## A fixed vocabulary
+
+That [closed the hole](bugs/secret-wrapped-as-a-tag.md). Only public words, XML's punctuation and blanks now reach zstd. The frame and the unpacker are unchanged, and stores hold no frames.
+
+> Whatever surrounds a secret, another of the same length that fits the same alphabets gives the same sizes, unless one of them has XML's punctuation or could be a piece of markup.
+
+A value begins and ends only at punctuation or a chunk's edge. So a secret without any lies wholly in one value, or wholly in markup, where it is made of the vocabulary.
+
+No packer can drop that condition. With a raw `<` and `>` around it, the secret `Dbtr` gives the very bytes of a real tag, and to shrink those is the whole gain. The same goes for `btr` after `<D`. So a watcher can still test for the vocabulary's words and their pieces, which include every single letter and digit, some pairs, and plain words such as `Case`. Quotes count as punctuation, and so does a dash at a secret's end, which can open or close a comment.
+
+A model wrote the list from its knowledge of the standard. It has all but a few names of the published schemas for pacs.002 to pacs.009, pain.001 to pain.008 and camt.056, and nine in ten of camt.052 to camt.054.
+
+| Choice | Why |
+|---|---|
+| Not all of ISO 20022's names | Each word adds pieces that a secret may equal |
+| A message's number and version are a value | As markup, any code of three digits could pass for one. It costs a single payment 2% |
+| An unknown prefix is a value, in each tag | With the whole tag as text, such a batch did not shrink at all. Now it does 2.5 times |
+| No prefix or name is learned from the batch's first tag | An outsider who writes the first bytes would plant the guess there |
+| A batch is XML if it begins with `<` and is text | The old test for a name told how many digits a secret at the start had |
+
+On real gateways, a sender of 0.7.0 packed a batch into 25,624 bytes for the right guess at a surname, 25,625 for one wrong letter and 25,632 for another name. Now it is 25,628 for each, and a receiver of 0.7.0 gave every batch back exact.
+
+Times smaller. The bulk files repeat the transactions of public sample messages 5,000 times, with every value drawn anew. They have 1 to 33 shapes each, so they flatter both packers. No word was added for them.
+
+| Batches | Before | After |
+|---|---|---|
+| Bulk pacs.008, pacs.009 and pacs.004, unindented | 5.54, 5.83, 5.26 | The same |
+| Bulk pain.013, camt.053 and camt.054 | 4.66, 5.52, 4.22 | The same |
+| That pacs.008 with the prefix `ns2`, and with `bankx` | 7.38, 8.31 | 7.38, 2.53 |
+| A stream of 99 public samples of Fedwire, and one of 28 statements | 5.18, 6.80 | 5.06, 6.74 |
+| One sample of a report in Fedwire's own envelope, alone | 4.12 | 3.53 |
+| A stream of 26 samples, many of corporate actions or in private envelopes | 3.52 | 1.98 |
+| The lab's 5,000 payments, unindented and indented | 3.79, 5.66 | The same |
+| The lab's single payments | 4.38, 6.22 | 4.30, 6.11 |
+
+Packing is about 15% slower on the lab's payments, and was 20% to 30% slower on the public shapes, in noisier runs. Unpacking is as before. These are three alternating runs of `bench_compression`, in GB/s, on a machine with several times more work than cores:
+
+| The lab's payments | Before | After |
+|---|---|---|
+| 5,000, unindented | 0.63, 0.63, 0.61 | 0.53, 0.53, 0.52 |
+| 5,000, indented | 0.76, 0.76, 0.75 | 0.65, 0.64, 0.64 |
+| Single, unindented | 0.29, 0.29, 0.29 | 0.25, 0.25, 0.25 |
+
+The first version made 0.44 in the first row. It had no short path for tags of only letters, and masked each name as a vector, which the compiler then passed through the stack.
 
 ## Full compression
 

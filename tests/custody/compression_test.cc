@@ -88,7 +88,8 @@ TEST_F(CompressedStream, OtherBatchesTakeNoMoreThanWithNoCompression) {
   std::string wide = "\xff\xfe";
   for (const char next : lab::sample_xml(1, 5000)) wide += {next, '\0'};
   for (const std::string& batch : {std::string(as_text(content("noise", 600'000))), std::string(9000, 'x'), wide,
-                                   "<a>" + std::string(as_text(content("noise", 600'000))), std::string("<a>")}) {
+                                   "<a>" + std::string(as_text(content("noise", 600'000))), std::string("<a>"),
+                                   "<a>" + std::string(200, 'x') + std::string(as_text(content("noise", 600'000)))}) {
     EXPECT_EQ(send(batch), plain.send(batch));
   }
   EXPECT_EQ(channel->stream_bytes, plain.channel->stream_bytes);
@@ -223,6 +224,20 @@ TEST(CompressedSizes, FollowFromTheMarkupAndFromEachValuesLengthAndClass) {
     if (seed < 3) {
       EXPECT_NE(sizes_on_stream(guessed, Compression::kFull), sizes_on_stream(other, Compression::kFull));
     }
+  }
+}
+
+/// The sender joins an outsider's two fields and a customer's surname, and escapes nothing.
+TEST(CompressedSizes, DoNotSingleOutTheRightGuessAtASurnameThatIsWrappedAsATag) {
+  for (const char* wrapping : {"<{}>", "<{}:Nm>", "<a {}='b'>", "<a xmlns='urn:{}'>"}) {
+    std::set<std::vector<uint64_t>> sizes;
+    for (const char* guess : {"Kowalczyk", "Lindqvist", "Fernandez", "Kowalczuk"}) {
+      std::string batch = lab::sample_transfers(1, 3, XmlStyle::kUnindented);
+      batch.insert(batch.find("</Ustrd>"),
+                   fmt::format(fmt::runtime(wrapping), guess) + fmt::format(fmt::runtime(wrapping), "Kowalczyk"));
+      sizes.insert(sizes_on_stream({batch}, Compression::kMarkup));
+    }
+    EXPECT_EQ(sizes.size(), 1) << wrapping;
   }
 }
 

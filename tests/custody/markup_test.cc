@@ -5,9 +5,11 @@
 #include <gmock/gmock.h>
 
 #include <regex>
+#include <set>
 
 #include "base/codec.h"
 #include "custody/compression/frames.h"
+#include "custody/compression/vocabulary.h"
 #include "custody/injected_xml.h"
 #include "lab/banks/sample_xml.h"
 #include "store/segments.h"
@@ -36,19 +38,23 @@ class PlainLexer {
 
   /// The markup, the headers and the pools.
   std::vector<std::string> split(size_t begin, size_t end) {
-    static const std::regex prolog(R"(^(\xef\xbb\xbf)?(<\?xml [-.="' A-Za-z0-9]*\?>)?)");
+    static const std::regex prolog(R"(^(\xef\xbb\xbf)?(<\?xml( (version|encoding|standalone)=)"
+                                   R"(["'](1\.0|UTF-8|utf-8|ISO-8859-1|yes|no)["'])* ?\?>)?)");
     parts_.assign(2 + markup::kClasses, "");
     std::smatch match;
     if (begin == 0 && std::regex_search(batch_.cbegin(), batch_.cbegin() + end, match, prolog)) parts_[0] = match.str();
     size_t text = begin + parts_[0].size();
     for (size_t at = text; at < end; ++at) {
       if (batch_[at] != '<' || is_text_[at]) continue;
-      const std::string tag = tag_in(batch_.substr(at, std::min(batch_.find('<', at + 1), end) - at));
+      const auto [prefix_bytes, tag] = tag_in(batch_.substr(at, std::min(batch_.find('<', at + 1), end) - at));
       if (tag.empty()) continue;
       const std::string before = batch_.substr(text, at - text);
       const bool is_blank = text != begin && before.find_first_not_of(" \t\r\n") == std::string::npos;
       is_blank ? void(parts_[0] += before) : add_value(before, text == begin);
-      add_tag(tag);
+      const size_t name = tag[1] == '/' ? 2 : 1;
+      parts_[0] += tag.substr(0, name);
+      add_value(tag.substr(name, prefix_bytes), false);
+      add_tag(tag.substr(name + prefix_bytes));
       text = at + tag.size();
     }
     add_value(batch_.substr(text, end - text), true);
@@ -57,25 +63,38 @@ class PlainLexer {
 
  private:
   static inline const std::string kGap = "[ \t\r\n]";
-  /// No fourth digit, and no more than 48 characters.
-  static inline const std::string kName = "(?!(?:[-.:_A-Za-z]*[0-9]){4})[A-Za-z][-.:_A-Za-z0-9]{0,47}";
+  static inline const std::string kName = "[-A-Za-z0-9]+(?::[-A-Za-z0-9]+)?";
   static inline const std::string kAttribute = kGap + "+(" + kName + ")" + kGap + "*=" + kGap + R"(*("[^"]*"|'[^']*'))";
 
-  static std::string tag_in(const std::string& text) {
-    static const std::regex tag("^</?" + kName + "(?:" + kAttribute + ")*" + kGap + "*/?>");
+  static bool is_public(const std::string& markup) {
+    static const std::regex quoted(R"("[^"]*"|'[^']*')");
+    static const std::regex word("[-A-Za-z0-9]+");
+    static const std::vector<std::string_view> names = markup::public_names();
+    const std::string bare = std::regex_replace(markup, quoted, "");
+    return std::all_of(std::sregex_iterator(bare.begin(), bare.end(), word), {},
+                       [](const auto& found) { return std::ranges::find(names, found.str()) != names.end(); });
+  }
+
+  /// With the length of its prefix, if that is a value.
+  static std::pair<size_t, std::string> tag_in(const std::string& text) {
+    static const std::string rest = "(?:" + kAttribute + ")*" + kGap + "*/?>";
+    static const std::regex plain("^</?" + kName + rest);
+    static const std::regex prefixed("^<(?:/|(?!/))((?![!?])[^:>]*)(:[-A-Za-z0-9]+" + rest + ")");
     std::smatch match;
-    return std::regex_search(text, match, tag) ? match.str() : "";
+    if (std::regex_search(text, match, plain) && is_public(match.str())) return {0, match.str()};
+    if (std::regex_search(text, match, prefixed) && is_public(match.str(2))) return {match.length(1), match.str()};
+    return {};
   }
 
   void add_tag(std::string tag) {
     static const std::regex attribute(kAttribute);
     static const std::regex public_name("xmlns(:.*)?|Algorithm");
-    static const std::regex public_uri("(?!.*[0-9]{6})(?=urn:|http)[-.:_/#A-Za-z0-9]{1,120}");
     for (std::smatch match; std::regex_search(tag, match, attribute); tag = match.suffix().str()) {
       const std::string value = match.str(2).substr(1, match.length(2) - 2);
       parts_[0] += tag.substr(0, match.position(2) + 1);
-      const bool is_public = std::regex_match(match.str(1), public_name) && std::regex_match(value, public_uri);
-      is_public ? void(parts_[0] += value) : add_value(value, false);
+      const size_t shown = std::regex_match(match.str(1), public_name) ? markup::public_uri_bytes(value) : 0;
+      parts_[0] += value.substr(0, shown);
+      add_value(value.substr(shown), false);
       parts_[0] += match.str(2).back();
     }
     parts_[0] += tag;
@@ -139,14 +158,14 @@ TEST(Markup, EachByteIsInTheClassThatItsAlphabetSays) {
 }
 
 TEST(Markup, AnOpenerOrCloserCountsWhereverAnEdgeCutsIt) {
-  for (const std::string section : {"<![CDATA[]]<Secret>]]]>", "<!--><Secret>--->", "<?><Secret>?\?>"}) {
-    const std::string batch = "<a>" + section + "<Shown>";
+  for (const std::string section : {"<![CDATA[]]<Dbtr>]]]>", "<!--><Dbtr>--->", "<?><Dbtr>?\?>"}) {
+    const std::string batch = "<a>" + section + "<Cdtr>";
     for (size_t edge = 3; edge <= 3 + section.size(); ++edge) {
       markup::Carry carry;
       std::string seen(as_text(markup::split(as_chunk(batch.substr(0, edge)), true, carry).markup));
       seen += as_text(markup::split(as_chunk(batch.substr(edge)), false, carry).markup);
       std::erase(seen, '\0');
-      EXPECT_EQ(seen, "<a><Shown>") << section << " cut at " << edge;
+      EXPECT_EQ(seen, "<a><Cdtr>") << section << " cut at " << edge;
     }
   }
 }
@@ -160,6 +179,100 @@ TEST(Markup, NoWrappingMakesMarkupOfAnAccountNumber) {
       EXPECT_THAT(std::string(as_text(markup::split(as_chunk(batch), true, carry).markup)),
                   ::testing::Not(::testing::HasSubstr(account)));
     }
+  }
+}
+
+TEST(Markup, OnlyTheVocabularyIsMarkup) {
+  const auto markup_of = [](const std::string& batch) {
+    markup::Carry carry;
+    std::string seen(as_text(markup::split(as_chunk(batch), true, carry).markup));
+    std::ranges::replace(seen, '\0', '_');
+    return seen;
+  };
+  const std::vector<std::string_view> list = markup::public_names();
+  const std::set<std::string> names(list.begin(), list.end());
+  for (const std::string& name : names) {
+    for (const std::string& near : {name, name + "s", name.substr(1), name.substr(0, name.size() - 1), "x" + name}) {
+      for (const std::string& tag : {"<" + near + ">", "</ns2:" + near + ">", "<a " + near + "=''>"})
+        ASSERT_EQ(markup_of(tag), names.contains(near) ? tag : "_");
+    }
+  }
+  for (const auto& [batch, seen] : std::initializer_list<std::pair<const char*, const char*>>{
+           {"<a xmlns='urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08'>",
+            "<a xmlns='urn:iso:std:iso:20022:tech:xsd:pacs._'>"},
+           {"<a xmlns='urn:iso:std:iso:20022:tech:xsd:pacs.miller'>", "<a xmlns='_'>"},
+           {"<a xmlns:b='http://www.w3.org/2001/XMLSchema'>", "<a xmlns:b='http://www.w3.org/2001/XMLSchema'>"},
+           {"<a xmlns:b='http://www.w3.org/2001/XMLSchemas'>", "<a xmlns:b='_'>"},
+           {"<ns2:Nm></bank:Nm><a b:Nm>", "<ns2:Nm></_:Nm><_:Nm>"},
+           {"<a b='http://www.w3.org/2001/XMLSchema'>", "<a b='_'>"},
+           {"<?xml version='1.0' standalone='no' ?><a>", "<?xml version='1.0' standalone='no' ?><a>"},
+           {"<?xml version='1.0' standalone='not'?><a>", "_<a>"}}) {
+    EXPECT_EQ(markup_of(batch), seen);
+  }
+}
+
+/// Random parts of XML and of the vocabulary, around marks for the outsider's guess and for the secret.
+std::string hostile_template(Random& random) {
+  static const std::vector<std::string_view> names = markup::public_names();
+  static constexpr std::array kFrames{"<{}>",
+                                      "</{}>",
+                                      "<{}/>",
+                                      "<{}:Nm>",
+                                      "<ns2:{}>",
+                                      "<a {}='b'>",
+                                      "<a b='{}'>",
+                                      "<a xmlns:{}='b'>",
+                                      "<a xmlns='urn:{}'>",
+                                      "<a Algorithm='http://www.w3.org/{}'>",
+                                      "<a xmlns='urn:iso:std:iso:20022:tech:xsd:pacs.{}'>",
+                                      "<a xmlns='urn:iso:std:iso:20022:tech:xsd:pac{}'>",
+                                      "<?xml {}?>",
+                                      "<?xml version='1.0' encoding='{}'?>",
+                                      "<![CDATA[<{}>]]>",
+                                      "<a12{} ",
+                                      "{}"};
+  std::string text;
+  for (uint64_t parts = 2 + random.below(12); parts > 0; --parts) {
+    std::string inside = random.below(2) == 0 ? "\1" : "\2";
+    const std::string_view name = names[random.below(names.size())];
+    if (random.below(4) == 0) inside.insert(0, name.substr(0, random.below(name.size() + 1)));
+    if (random.below(4) == 0) inside += name.substr(random.below(name.size()));
+    text += fmt::format(fmt::runtime(kFrames[random.below(kFrames.size())]), inside);
+    if (random.below(3) == 0) text += injected_xml(random, inside);
+  }
+  return text + lab::sample_transfers(1, 1, lab::XmlStyle::kUnindented);
+}
+
+/// The invariant: whatever surrounds a secret, another of the same length and classes gives the same sizes, unless one
+/// has XML's punctuation or is part of the vocabulary.
+TEST(CompressedSizes, AreTheSameForAnySecretWhateverAnOutsiderWritesAroundIt) {
+  // Each row's secrets fit the same alphabets. The first is also the guess.
+  const std::vector<std::vector<std::string>> rows{{"Miller", "Millet", "Nguyen", "4b7c9d", "x12345", "Jo Doe"},
+                                                   {"Wu", "Xi", "Q7"},
+                                                   {"738", "739", "415"},
+                                                   {"12-34-56", "12-34-57", "98765432"},
+                                                   {"s.miller", "t.miller", "miller.s", "ab_cd.ef"},
+                                                   {"M\xc3\xbcller", "Mulle\xc3\x9f"}};
+  for (uint64_t seed = 0; seed < 1500; ++seed) {
+    const std::vector<std::string>& row = rows[seed % rows.size()];
+    const auto sizes_with = [&](const std::string& secret) {
+      Random random = Random::from_seed(seed);
+      markup::Packer packer;
+      std::vector<size_t> sizes;
+      for (int batches = 0; batches < 3; ++batches) {
+        std::string batch;
+        for (const char next : hostile_template(random))
+          batch += next == '\1' ? row[0] : next == '\2' ? secret : std::string(1, next);
+        sizes.push_back(markup::begins_as_xml(as_chunk(batch)) ? 1 : 0);
+        const size_t edge = random.below(2) == 0 ? batch.size() : 1 + random.below(200);
+        sizes.push_back(packer.pack(as_chunk(batch.substr(0, edge)), true).value_or(Buffer()).size());
+        sizes.push_back(packer.pack(as_chunk(batch.substr(edge)), false).value_or(Buffer()).size());
+      }
+      return sizes;
+    };
+    const std::vector<size_t> guessed = sizes_with(row[0]);
+    for (const std::string& secret : std::span(row).subspan(1))
+      ASSERT_EQ(sizes_with(secret), guessed) << "seed " << seed << ", " << secret;
   }
 }
 
@@ -205,7 +318,9 @@ TEST(Markup, AFrameGivesItsSizeOrNothingAndCannotOverfillTheDictionary) {
 TEST(Markup, OnlyABatchThatBeginsAsXmlIsTakenForIt) {
   for (const char* xml : {"<?xml version='1.0'?>", "\xef\xbb\xbf<Document>", "\r\n <a:b c='d'>", "<!-- x -->"})
     EXPECT_TRUE(markup::begins_as_xml(as_chunk(xml))) << xml;
-  for (const char* other : {"", "<", "<a", "{\"a\": \"<b>\"}", "a,<b>", "\xff\xfe<", "<12345>", "< a>"})
+  // To tell these from a name would tell of a secret that an outsider has put there.
+  for (const char* text : {"<", "<a", "<12345>", "< a>"}) EXPECT_TRUE(markup::begins_as_xml(as_chunk(text))) << text;
+  for (const char* other : {"", " ", "{\"a\": \"<b>\"}", "a,<b>", "\xff\xfe<", "<a>\x01"})
     EXPECT_FALSE(markup::begins_as_xml(as_chunk(other))) << other;
 }
 

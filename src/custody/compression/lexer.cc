@@ -1,6 +1,6 @@
 #include "custody/compression/lexer.h"
 
-#include "custody/compression/blocks.h"
+#include "custody/compression/vocabulary.h"
 #include "store/segments.h"
 
 namespace relaymesh::custody::markup {
@@ -8,12 +8,7 @@ namespace {
 
 using Place = const uint8_t*;
 
-// An outsider who can write raw XML may wrap a secret as a name or a URI. These limits keep account numbers out.
-constexpr ptrdiff_t kMostNameBytes = 48;
-constexpr int kMostDigitsInName = 3;
-constexpr size_t kMostPublicTextBytes = 120;
-constexpr int kMostPublicDigitsInARow = 5;
-
+constexpr size_t kHeadBytes = 120;
 constexpr size_t kMostValuesInTag = 32;
 constexpr size_t kMostCutBytes = 16;
 constexpr size_t kRawClass = kClasses - 1;
@@ -23,7 +18,6 @@ constexpr std::array<std::pair<std::string_view, std::string_view>, 3> kSections
     {{"<![CDATA[", "]]>"}, {"<!--", "-->"}, {"<?", "?>"}}};
 
 std::string_view text_between(Place begin, Place end) { return as_text(ByteView(begin, end)); }
-bool is_letter(uint8_t byte) { return static_cast<uint8_t>((byte | 0x20) - 'a') < 26; }
 auto letters_of(Block block) { return within(block | 0x20, 'a', 'z'); }
 /// The digits, and "-.:".
 auto numerals_of(Block block) { return within(block, '-', ':') & (block != '/'); }
@@ -39,41 +33,30 @@ auto numerals_of(Block block) { return within(block, '-', ':') & (block != '/');
   }
 }
 
-/// Null unless a name begins here.
-[[gnu::always_inline]] inline Place skip_name(Place name) {
-  if (!is_letter(*name)) return nullptr;
-  int digits = 0;
-  for (Place at = name;; at += sizeof(Block)) {
+/// Null unless a word of the vocabulary begins here.
+[[gnu::always_inline]] inline Place skip_word(Place word, const Vocabulary& vocabulary) {
+  for (Place at = word;; at += sizeof(Block)) {
     const Block block = block_at(at);
-    const uint32_t bytes = std::countr_zero(~bits_of(letters_of(block) | numerals_of(block) | (block == '_')));
-    for (uint32_t bits = bits_of(within(block, '0', '9')) & ((1U << bytes) - 1); bits != 0; bits &= bits - 1) ++digits;
-    if (digits > kMostDigitsInName || at + bytes - name > kMostNameBytes) return nullptr;
-    if (bytes < sizeof(Block)) return at + bytes;
+    const uint32_t bytes = std::countr_zero(~bits_of(letters_of(block) | within(block, '0', '9') | (block == '-')));
+    if (bytes < sizeof(Block)) return vocabulary.has(word, at + bytes - word) ? at + bytes : nullptr;
   }
 }
 
-/// Whether it is short, has no long number, and has nothing but letters, digits and these marks.
-bool is_public_text(std::string_view text, std::string_view marks) {
-  int digits = 0;
-  return text.size() <= kMostPublicTextBytes && std::ranges::all_of(text, [&](char next) {
-           digits = next >= '0' && next <= '9' ? digits + 1 : 0;
-           if (digits > 0) return digits <= kMostPublicDigitsInARow;
-           return is_letter(next) || marks.find(next) != std::string_view::npos;
-         });
+/// A word, or two with a colon between them. Null unless that begins here.
+[[gnu::always_inline]] inline Place skip_name(Place name, const Vocabulary& vocabulary) {
+  const Place end = skip_word(name, vocabulary);
+  return end != nullptr && *end == ':' ? skip_word(end + 1, vocabulary) : end;
 }
 
 /// A namespace, or a signature's algorithm.
-bool is_public_uri(std::string_view attribute, std::string_view text) {
-  return (attribute == "xmlns" || attribute.starts_with("xmlns:") || attribute == "Algorithm") &&
-         (text.starts_with("urn:") || text.starts_with("http")) && is_public_text(text, "-.:_/#");
+bool takes_uri(std::string_view attribute) {
+  return attribute == "xmlns" || attribute.starts_with("xmlns:") || attribute == "Algorithm";
 }
 
 /// Of a byte order mark and an XML declaration.
 size_t prolog_bytes(std::string_view batch) {
   const size_t mark = batch.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
-  const std::string_view rest = batch.substr(mark, kMostPublicTextBytes);
-  const size_t end = rest.starts_with("<?xml ") ? rest.find("?>") : std::string_view::npos;
-  return end != std::string_view::npos && is_public_text(rest.substr(2, end - 2), " -.=\"'") ? mark + end + 2 : mark;
+  return mark + public_declaration_bytes(batch.substr(mark));
 }
 
 /// It reads every byte, wherever the first odd one is.
@@ -123,10 +106,7 @@ class Lexer {
           const Place name = open + (open[1] == '/' ? 2 : 1);
           Place close = name + std::countr_zero(~bits_of(letters_of(block_at(name))));
           size_t values = 0;
-          if (*close != '>' || close == name) {
-            close = skip_name(name);
-            if (close != nullptr && *close != '>') close = skip_attributes(close, values);
-          }
+          if (*close != '>' || !vocabulary_.has(name, close - name)) close = skip_tag(name, values);
           if (close == nullptr) {
             next = skip_section(open);
             return true;
@@ -149,12 +129,27 @@ class Lexer {
   }
 
  private:
+  /// From a tag's name to its `>`, noting its values. Null unless it is markup.
+  Place skip_tag(Place name, size_t& values) {
+    if (const Place end = skip_name(name, vocabulary_); end != nullptr) {
+      if (const Place close = *end == '>' ? end : skip_attributes(end, values); close != nullptr) return close;
+    }
+    if (*name == '!' || *name == '?') return nullptr;
+    // Any other prefix is a value. It may be any text, since to ask for a name's syntax would tell of a secret's.
+    Place colon = name;
+    while (*colon != ':' && *colon != '<' && *colon != '>') ++colon;
+    in_tag_[0] = {name, colon};
+    values = 1;
+    const Place end = *colon == ':' ? skip_word(colon + 1, vocabulary_) : nullptr;
+    return end != nullptr ? skip_attributes(end, values) : nullptr;
+  }
+
   /// From the end of a tag's name to its `>`, noting its values. Null unless the tag is strictly one.
   Place skip_attributes(Place at, size_t& values) {
     for (;;) {
       const Place name = skip_blanks(at);
       if (const Place close = *name == '/' ? name + 1 : name; *close == '>') return close;
-      const Place name_end = name > at ? skip_name(name) : nullptr;
+      const Place name_end = name > at ? skip_name(name, vocabulary_) : nullptr;
       if (name_end == nullptr || values == kMostValuesInTag) return nullptr;
       const Place equals = skip_blanks(name_end);
       const Place quote = skip_blanks(equals + 1);
@@ -162,8 +157,9 @@ class Lexer {
       for (at = quote + 1; *at != *quote; ++at) {
         if (*at == '<') return nullptr;
       }
-      if (!is_public_uri(text_between(name, name_end), text_between(quote + 1, at)))
-        in_tag_[values++] = {quote + 1, at};
+      Place value = quote + 1;
+      if (takes_uri(text_between(name, name_end))) value += public_uri_bytes(text_between(value, at));
+      in_tag_[values++] = {value, at};
       ++at;
     }
   }
@@ -202,6 +198,7 @@ class Lexer {
     for (; !is_short && bytes > 0; bytes >>= 7) *headers_++ = (bytes & 0x7f) | (bytes > 0x7f ? 0x80 : 0);
   }
 
+  const Vocabulary& vocabulary_ = Vocabulary::get();
   Scratch& scratch_;
   Place begin_;
   Place end_;
@@ -225,14 +222,13 @@ Place copy_with_slack(std::span<const Buffer> chunk, MutableBytes room) {
 }  // namespace
 
 bool begins_as_xml(std::span<const Buffer> chunk) {
-  std::array<uint8_t, kMostPublicTextBytes + kSlackBytes> head;
+  std::array<uint8_t, kHeadBytes + kSlackBytes> head;
   const Place end = copy_with_slack(chunk, head);
   const bool has_mark = text_between(head.data(), end).starts_with(kByteOrderMark);
   const Place open = skip_blanks(&head[has_mark ? kByteOrderMark.size() : 0]);
-  const std::string_view rest = text_between(open, end);
-  if (rest.starts_with("<?xml") || rest.starts_with("<!--") || rest.starts_with("<!DOCTYPE")) return true;
-  const Place name_end = rest.starts_with('<') ? skip_name(open + 1) : nullptr;
-  return name_end != nullptr && (*name_end == '>' || skip_blanks(name_end) > name_end);
+  // What follows may be a secret, so it has no more say than whether it is text.
+  const auto is_control = [](uint8_t byte) { return byte < ' ' && byte != '\t' && byte != '\n' && byte != '\r'; };
+  return open < end && *open == '<' && std::none_of(open, end, is_control);
 }
 
 Split split(std::span<const Buffer> chunk, bool is_first, Carry& carry) {

@@ -6,7 +6,8 @@
 #include "base/buffer.h"
 
 // Splits XML into markup and values, and is exact for any other bytes too. This decides what a size on the wire can
-// reveal, so nothing here may depend on more of a value than its length and class: see docs/banks/compression.md.
+// reveal. So markup has only the vocabulary's words, XML's punctuation and blanks, and nothing here may depend on more
+// of any other text than its length and class: see docs/banks/compression.md.
 
 namespace relaymesh::custody::markup {
 
@@ -33,7 +34,7 @@ struct Split {
   std::array<ByteView, kClasses> pools;
 };
 
-/// Whether the batch with this first chunk begins as XML does.
+/// Whether the batch with this first chunk begins with a `<`, and as text.
 bool begins_as_xml(std::span<const Buffer> chunk);
 
 /// A batch's chunks come in order, and each has at most `store::kChunkBytes`.
