@@ -69,7 +69,9 @@ class Submission:
 
 def as_xml(noise: bytes) -> bytes:
     """At least as long. Its tags differ from batch to batch, so a stream's dictionary grows."""
-    tag = b"Tx" + bytes(ord("a") + byte % 3 for byte in noise[:3])
+    tags = (b"AdrTp Aggtd BICFI BalTp CLSTm CdtId ChqFr ChqNb ChqTp Chrgs Cmpnt CreDt Cretr CxlId "
+            b"EQAmt EQSeq EndDt Envlp EvtCd EvtId EvtTm EvtTp FaxNb FrAmt FrSeq Frqcy GetTx").split()
+    tag = tags[sum(noise[:3]) % len(tags)]
     entry = b'<%b Ccy="EUR">\r\n <Ref>%%b</Ref><RmtInf><Ustrd><![CDATA[<a>%%b]]></Ustrd></RmtInf></%b>' % (tag, tag)
     entries = (entry % (noise[at:at + 20].hex().encode(), noise[at + 20:at + 24]) for at in range(0, len(noise), 110))
     return b'<?xml version="1.0"?><Document>' + b"".join(entries)

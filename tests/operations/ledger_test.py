@@ -152,7 +152,7 @@ class LedgerTest(MeshTest):
     def test_the_statement_gives_what_compression_saved(self) -> None:
         lab = self.start(parallel_paths(3))
         sender = lab.gateway("a")
-        sender.send("b", "xml", b"".join(b"<Amount><Value>%d</Value></Amount>" % i for i in range(300_000)))
+        sender.send("b", "xml", b"".join(b"<TtlAmt><TxAmt>%d</TxAmt></TtlAmt>" % i for i in range(300_000)))
         saved = int(sum(samples(sender, "outbox_compression_saved_bytes_total").values()))
         self.assertGreater(saved, 9_000_000)
         eventually(lambda: int(bill(lab, "--statement", "--accept-incomplete")[-1]["compression_saved_bytes"]) == saved,
