@@ -252,6 +252,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`may-stop` allows an uplink that leads to a dead relay (open)](bugs/may-stop-allows-an-uplink-to-a-dead-relay.md)
 - [`send --all` of a large file never ends when it is run again (open)](bugs/send-all-of-a-large-file-never-ends.md)
 - [`trace` says that a refused upload ended early (open)](bugs/trace-says-a-refused-upload-ended-early.md)
+- [`withdraw NAME` stopped an earlier, good file of that name (partly open)](bugs/withdraw-stops-an-earlier-file.md)
 
 ## Fixed bugs
 
@@ -971,4 +972,3 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`trace` showed yesterday's file with no warning while the hot folders were dead](bugs/trace-hides-stopped-folders.md)
 - [`trace` showed yesterday's file, with no word of what held up today's](bugs/trace-shows-yesterdays-file.md)
 - [`trace` told a limited token about other channels](bugs/trace-beyond-a-tokens-channels.md)
-- [`withdraw NAME` stopped an earlier, good file of that name](bugs/withdraw-stops-an-earlier-file.md)

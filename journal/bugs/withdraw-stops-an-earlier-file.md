@@ -7,3 +7,4 @@
 - **Test:** `test_the_command_stops_no_earlier_file_of_the_name_while_its_gateway_catches_up` and `test_the_command_stops_no_earlier_file_while_a_later_one_of_the_name_waits_in_the_hot_folders`.
 - **Cost:** one more request. With a token that may not trace, a gateway that is catching up needs `--exact`. A file that has waited for under 2 s, or was reported to another member of a group, is not seen.
 - **Wrong guesses:** that failing with the search was enough. That would forbid withdrawal just when the peer is down.
+- **Still open:** `test_the_command_stops_no_earlier_file_before_the_hot_folders_have_reported_a_later_one` shows it with the folders paused. With running folders and the peer down it did not show in three tries, since the command then takes 2 s, and a report comes meanwhile. A fix must wait for a report that was made after the command began, which would delay each withdrawal by up to 4 s at today's pace of reports. The members of a group must also share reports. Neither was built.

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import signal
 import subprocess
 import sys
 import unittest
@@ -10,6 +11,7 @@ from datetime import UTC, datetime, timedelta
 import contract
 from banks import Bank, Transfer, TwoBanks, contents_of, drop_file, multipart
 from fixture import PATIENCE_S, PROGRAM, eventually, parallel_paths
+from known_bug import known_bug
 
 PAST = "Batch-Expires: 2020-01-01T01:00:00+01:00"
 
@@ -182,6 +184,24 @@ class StoppingTest(TwoBanks):
                       self.a.command("withdraw", "b", "EOD.csv", "--channel", "pay", "--wait", "0", status=1))
         self.b.start()
         self.assertEqual(self.ask("GET", "EOD.csv").status, 200)
+
+    @known_bug("the earlier file was stopped")
+    def test_the_command_stops_no_earlier_file_before_the_hot_folders_have_reported_a_later_one(self) -> None:
+        self.stop_receiver()
+        outbox = self.files / self.a.name / "outbox/b@pay"
+        folders = self.serve_folders(self.a)
+        eventually(outbox.exists, "the outbox was made")
+        drop_file(outbox / "EOD.csv", b"good")
+        eventually(lambda: self.ask("GET", "EOD.csv", 0).status == 202, "it was accepted")
+        # So that their next report is certain to come after the command.
+        folders.send_signal(signal.SIGSTOP)
+        (outbox / "EOD.csv").write_bytes(b"mistaken")
+        self.a.command("withdraw", "b", "EOD.csv", "--channel", "pay", "--wait", "0", status=1)
+        folders.send_signal(signal.SIGCONT)
+        self.b.start()
+        status = self.ask("GET", "EOD.csv").status
+        self.assertIn(status, (200, 410))
+        self.assertEqual(status, 200, "the earlier file was stopped")
 
     def test_a_backlog_of_many_runs_that_never_left_is_void_and_not_in_doubt(self) -> None:
         self.stop_receiver()
