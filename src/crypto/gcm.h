@@ -49,7 +49,6 @@ class Ctr {
 
   static std::unique_ptr<Ctr> from_openssl(const Key& key);
   static std::unique_ptr<Ctr> from_ipsec_mb(const Key& key);
-  static std::unique_ptr<Ctr> from_vaes(const Key& key);
   static std::unique_ptr<Ctr> fastest(const Key& key);
 
   virtual ~Ctr() = default;

@@ -57,6 +57,7 @@ Siv::Siv(const Key& secret) {
   const SivKernel::Keys keys{derive_key(secret, "siv hash"), derive_key(secret, "siv tag"),
                              derive_key(secret, "siv text")};
   kernel_ = SivKernel::in_one_pass(keys);
+  if (!kernel_) kernel_ = SivKernel::in_one_narrow_pass(keys);
   if (!kernel_) kernel_ = SivKernel::in_two_passes(keys);
 }
 

@@ -25,6 +25,8 @@ class SivKernel {
   static std::unique_ptr<SivKernel> in_two_passes(const Keys& keys);
   /// Null on a CPU that lacks VAES on 512 bits.
   static std::unique_ptr<SivKernel> in_one_pass(const Keys& keys);
+  /// Null on a CPU that lacks VAES on 256 bits.
+  static std::unique_ptr<SivKernel> in_one_narrow_pass(const Keys& keys);
 
   virtual ~SivKernel() = default;
 

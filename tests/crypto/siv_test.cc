@@ -49,11 +49,12 @@ TEST(Siv, AgreesWithOpensslAtEveryLengthAndSplit) {
   }
 }
 
-TEST(Siv, EitherKernelSealsSeveralAsOpensslSealsEach) {
+TEST(Siv, EachKernelSealsSeveralAsOpensslSealsEach) {
   Random random = Random::from_seed(3);
   const SivKernel::Keys keys{derive_key({1}, "siv hash"), derive_key({1}, "siv tag"), derive_key({1}, "siv text")};
-  for (const auto& kernel : {SivKernel::in_one_pass(keys), SivKernel::in_two_passes(keys)}) {
-    for (size_t size = 0; kernel && size < 1600; ++size) {
+  for (const auto& kernel :
+       {SivKernel::in_one_pass(keys), SivKernel::in_one_narrow_pass(keys), SivKernel::in_two_passes(keys)}) {
+    for (size_t size = 0; kernel && size < 66'000; size += size < 1600 ? 1 : 997) {
       std::array<Bytes, 5> texts;
       std::array<Bytes, 5> outs;
       std::vector<SivKernel::Message> messages;
@@ -95,7 +96,7 @@ TEST(Siv, EveryKernelAgreesWithOpenssl) {
     }
     Bytes encrypted(size);
     Ctr::from_openssl(key)->apply(counter, text, encrypted.data());
-    for (const auto& ctr : {Ctr::from_vaes(key), Ctr::from_ipsec_mb(key), Ctr::from_openssl(key)}) {
+    for (const auto& ctr : {Ctr::from_ipsec_mb(key), Ctr::from_openssl(key)}) {
       if (!ctr) continue;
       Bytes in_place = text;
       ctr->apply(counter, in_place, in_place.data());
