@@ -18,33 +18,19 @@ Symbols code_rows(Geometry geometry, size_t first, uint32_t count, Random& rando
 }
 
 /// Computes a table of tags, with a row for each symbol and a column for each checker. Only the `wanted` columns are
-/// filled. `wanted` must ascend, and must include every checker that one of its checkers covers.
+/// filled, and they are as `TagKey::add_hashes` needs.
 Bytes tag_table(const Symbols& symbols, ByteView header, std::span<const Checker> checkers,
                 std::span<const uint16_t> wanted) {
-  const size_t pad_bytes = symbols.count * kTagBytes;
-  Bytes pads(wanted.size() * pad_bytes);
-  for (size_t w = 0; w < wanted.size(); ++w) {
-    const Checker& checker = checkers[wanted[w]];
-    checker.key.write_pads(header, symbols.geometry, checker.covers.size(), symbols.coefficients.view(),
-                           MutableBytes(pads).subspan(w * pad_bytes, pad_bytes));
-  }
-  const size_t symbol_bytes = symbols.geometry.symbol_bytes;
-  Bytes table(checkers.size() * pad_bytes);
-  Bytes covered(checkers.size() * kTagBytes);
-  // All keys hash one symbol before the next, so that the symbol stays in the CPU's cache.
-  for (size_t r = 0; r < symbols.count; ++r) {
-    uint8_t* row = &table[r * checkers.size() * kTagBytes];
-    for (size_t w = wanted.size(); w-- > 0;) {
-      const Checker& checker = checkers[wanted[w]];
-      for (size_t c = 0; c < checker.covers.size(); ++c) {
-        std::memcpy(&covered[c * kTagBytes], row + checker.covers[c] * kTagBytes, kTagBytes);
-      }
-      uint8_t* tag = row + wanted[w] * kTagBytes;
-      std::memcpy(tag, &pads[w * pad_bytes + r * kTagBytes], kTagBytes);
-      checker.key.add_hash(symbols.geometry, symbols.payload.view().subspan(r * symbol_bytes, symbol_bytes),
-                           ByteView(covered).first(checker.covers.size() * kTagBytes), tag);
+  Bytes pads(symbols.count * kTagBytes);
+  Bytes table(checkers.size() * pads.size());
+  for (const uint16_t place : wanted) {
+    const Checker& checker = checkers[place];
+    checker.key.write_pads(header, symbols.geometry, checker.covers.size(), symbols.coefficients.view(), pads);
+    for (size_t r = 0; r < symbols.count; ++r) {
+      std::memcpy(&table[(r * checkers.size() + place) * kTagBytes], &pads[r * kTagBytes], kTagBytes);
     }
   }
+  TagKey::add_hashes(symbols, checkers, wanted, table);
   return table;
 }
 

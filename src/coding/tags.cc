@@ -14,15 +14,18 @@ namespace {
 // The hash reads a message as blocks of rows of lanes. For each byte of the tag, a message byte is weighted by the
 // product of its block's, its row's and its lane's key. That is a polynomial of degree 3 in the key, so a change
 // leaves the tag byte as it was with a chance of at most 3 in 256, and the key stays under 2 KB.
-constexpr size_t kLanes = 256;
-constexpr size_t kBlockRows = 64;
+constexpr size_t kLanes = field::kBlockLanes;
+constexpr size_t kBlockRows = field::kBlockRows;
 constexpr size_t kBlockBytes = kLanes * kBlockRows;
 constexpr size_t kMaxCoveredBytes = kMaxTagsPerSymbol * kTagBytes;
 constexpr size_t kMaxBlocks = (kMaxSymbolBytes + kMaxCoveredBytes + kBlockBytes - 1) / kBlockBytes;
 
-struct HashKey {
-  uint8_t lanes[kTagBytes][kLanes];
-  uint8_t rows[kTagBytes][kBlockRows];
+static_assert(kTagBytes == field::kBlockSums);
+/// With fewer keys, or fewer bytes, it is quicker to hash under one key at a time.
+constexpr size_t kLeastKeysTogether = 4;
+constexpr size_t kLeastBytesTogether = 16384;
+
+struct HashKey : field::BlockKey {
   uint8_t blocks[kTagBytes][kMaxBlocks];
 };
 
@@ -52,6 +55,93 @@ void add_row_hash(const HashKey& key, ByteView payload, ByteView covered_tags, u
       rows[r - first] = r < whole_rows ? payload.data() + r * kLanes : ending + (r - whole_rows) * kLanes;
     }
     add_block_hash(key, first / kBlockRows, {rows.data(), count}, tag);
+  }
+}
+
+/// Hashing both rows of a wide symbol gives four sums that are linear over GF(2^16). A change to one row leaves each
+/// only 256 values, so it takes two of them, the second times w, to make one element of the tag.
+void add_folded(const uint8_t* first, const uint8_t* second, uint8_t* tag) {
+  for (size_t t = 0; t < kTagBytes; t += 2) {
+    uint8_t turned[2];
+    field::times_w(std::array{first[t + 1], second[t + 1]}, turned);
+    tag[t] ^= first[t] ^ turned[0];
+    tag[t + 1] ^= second[t] ^ turned[1];
+  }
+}
+
+/// The hashes of many messages, whose payloads are equally long, under many keys. The hash is linear, so the payloads
+/// are hashed first, under all the keys together. The covered tags, which differ by key, are added afterwards.
+class BulkHash {
+ public:
+  BulkHash(std::span<const field::BlockKey* const> keys, ByteView payloads, size_t messages)
+      : keys_(keys), messages_(messages), payload_bytes_(payloads.size() / messages) {
+    std::vector<ByteView> blocks;
+    for (; !payloads.empty(); payloads = payloads.subspan(payload_bytes_)) {
+      for (size_t at = 0; at < payload_bytes_; at += kBlockBytes) {
+        blocks.push_back(payloads.subspan(at, std::min(kBlockBytes, payload_bytes_ - at)));
+      }
+    }
+    block_sums_.resize(blocks.size() * keys.size() * kTagBytes);
+    field::kernels().weigh_blocks(keys, blocks, block_sums_.data());
+  }
+
+  /// The length of a *column*, which has one byte of the covered tags for each message, and then padding.
+  [[nodiscard]] size_t column_bytes() const { return (messages_ + kColumnUnit - 1) / kColumnUnit * kColumnUnit; }
+
+  /// Each message's hash under one of the keys, given a column for each byte of the covered tags.
+  [[nodiscard]] Bytes hashes(size_t index, field::InputRows covered) const {
+    const auto& key = *static_cast<const HashKey*>(keys_[index]);
+    const size_t blocks = (payload_bytes_ + kBlockBytes - 1) / kBlockBytes;
+    Bytes hashes(messages_ * kTagBytes);
+    for (size_t m = 0; m < messages_; ++m) {
+      for (size_t b = 0; b < blocks; ++b) {
+        const uint8_t* sums = &block_sums_[((m * blocks + b) * keys_.size() + index) * kTagBytes];
+        for (size_t t = 0; t < kTagBytes; ++t) hashes[m * kTagBytes + t] ^= field::multiply(key.blocks[t][b], sums[t]);
+      }
+    }
+    Bytes sums(kTagBytes * column_bytes());
+    RowList<uint8_t> out;
+    append_rows(out, MutableBytes(sums), kTagBytes);
+    for (size_t at = payload_bytes_; !covered.empty();) {
+      const size_t count = std::min({covered.size(), kLanes - at % kLanes, field::kMaxInputRows});
+      const uint8_t* lanes = reinterpret_cast<const uint8_t*>(key.lanes) + at % kLanes;
+      field::kernels().combine({lanes, kLanes}, covered.first(count), out, column_bytes());
+      for (size_t t = 0; t < kTagBytes; ++t) {
+        const uint8_t weight = field::multiply(key.blocks[t][at / kBlockBytes], key.rows[t][at % kBlockBytes / kLanes]);
+        for (size_t m = 0; m < messages_; ++m) hashes[m * kTagBytes + t] ^= field::multiply(weight, out[t][m]);
+      }
+      at += count;
+      covered = covered.subspan(count);
+    }
+    return hashes;
+  }
+
+ private:
+  /// Rows that are shorter than a vector are combined a byte at a time.
+  static constexpr size_t kColumnUnit = 32;
+
+  /// Each is a `HashKey`.
+  std::span<const field::BlockKey* const> keys_;
+  size_t messages_;
+  size_t payload_bytes_;
+  Bytes block_sums_;
+};
+
+void add_hashes_in_turn(const Symbols& symbols, std::span<const Checker> checkers, std::span<const uint16_t> wanted,
+                        MutableBytes table) {
+  const size_t symbol_bytes = symbols.geometry.symbol_bytes;
+  Bytes covered(checkers.size() * kTagBytes);
+  // All keys hash one symbol before the next, so that the symbol stays in the CPU's cache.
+  for (size_t r = 0; r < symbols.count; ++r) {
+    uint8_t* row = &table[r * checkers.size() * kTagBytes];
+    for (size_t w = wanted.size(); w-- > 0;) {
+      const Checker& checker = checkers[wanted[w]];
+      for (size_t c = 0; c < checker.covers.size(); ++c) {
+        std::memcpy(&covered[c * kTagBytes], row + checker.covers[c] * kTagBytes, kTagBytes);
+      }
+      checker.key.add_hash(symbols.geometry, symbols.payload.view().subspan(r * symbol_bytes, symbol_bytes),
+                           ByteView(covered).first(checker.covers.size() * kTagBytes), row + wanted[w] * kTagBytes);
+    }
   }
 }
 
@@ -93,19 +183,49 @@ void TagKey::write_pads(ByteView header, Geometry geometry, size_t covered_tags,
 void TagKey::add_hash(Geometry geometry, ByteView payload, ByteView covered_tags, uint8_t* tag) const {
   RM_CHECK(payload.size() <= kMaxSymbolBytes && covered_tags.size() <= kMaxCoveredBytes);
   if (!geometry.wide) return add_row_hash(state_->hash, payload, covered_tags, tag);
-  // Hashing both rows gives four sums that are linear over GF(2^16). A change to one row leaves each only 256 values,
-  // so it takes two of them, the second times w, to make one element of the tag.
   uint8_t first[kTagBytes]{};
   uint8_t second[kTagBytes]{};
   uint8_t derived[kMaxCoveredBytes];
   field::times_w(covered_tags, derived);
   add_row_hash(state_->hash, payload.first(payload.size() / 2), covered_tags, first);
   add_row_hash(state_->hash, payload.last(payload.size() / 2), {derived, covered_tags.size()}, second);
-  for (size_t t = 0; t < kTagBytes; t += 2) {
-    uint8_t turned[2];
-    field::times_w(std::array{first[t + 1], second[t + 1]}, turned);
-    tag[t] ^= first[t] ^ turned[0];
-    tag[t + 1] ^= second[t] ^ turned[1];
+  add_folded(first, second, tag);
+}
+
+void TagKey::add_hashes(const Symbols& symbols, std::span<const Checker> checkers, std::span<const uint16_t> wanted,
+                        MutableBytes table) {
+  if (field::kernels().weigh_blocks == nullptr || wanted.size() < kLeastKeysTogether ||
+      symbols.payload.size() < kLeastBytesTogether) {
+    return add_hashes_in_turn(symbols, checkers, wanted, table);
+  }
+  std::vector<const field::BlockKey*> keys;
+  keys.reserve(wanted.size());
+  for (const uint16_t place : wanted) keys.push_back(&checkers[place].key.state_->hash);
+  const size_t parts = symbols.geometry.element_bytes();
+  const BulkHash hashed(keys, symbols.payload.view(), symbols.count * parts);
+  Bytes columns(checkers.size() * kTagBytes * hashed.column_bytes());
+  const auto column = [&](size_t place, size_t t) { return &columns[(place * kTagBytes + t) * hashed.column_bytes()]; };
+  std::vector<const uint8_t*> covered;
+  for (size_t w = wanted.size(); w-- > 0;) {
+    covered.clear();
+    for (const uint16_t place : checkers[wanted[w]].covers) {
+      for (size_t t = 0; t < kTagBytes; ++t) covered.push_back(column(place, t));
+    }
+    RM_CHECK(symbols.geometry.symbol_bytes <= kMaxSymbolBytes && covered.size() <= kMaxCoveredBytes);
+    const Bytes hashes = hashed.hashes(w, covered);
+    for (size_t r = 0; r < symbols.count; ++r) {
+      uint8_t* tag = &table[(r * checkers.size() + wanted[w]) * kTagBytes];
+      const uint8_t* hash = &hashes[r * parts * kTagBytes];
+      if (symbols.geometry.wide) {
+        add_folded(hash, hash + kTagBytes, tag);
+        uint8_t derived[kTagBytes];
+        field::times_w({tag, kTagBytes}, derived);
+        for (size_t t = 0; t < kTagBytes; ++t) column(wanted[w], t)[r * parts + 1] = derived[t];
+      } else {
+        for (size_t t = 0; t < kTagBytes; ++t) tag[t] ^= hash[t];
+      }
+      for (size_t t = 0; t < kTagBytes; ++t) column(wanted[w], t)[r * parts] = tag[t];
+    }
   }
 }
 

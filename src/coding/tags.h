@@ -7,6 +7,8 @@
 
 namespace relaymesh::coding {
 
+struct Checker;
+
 /// One node's key to the homomorphic tags of one plan. Copies are cheap, and use is thread-safe. It is small
 /// and quick to make, since a relay keeps hundreds and a gateway thousands.
 class TagKey {
@@ -22,6 +24,10 @@ class TagKey {
                   MutableBytes pads) const;
   /// Adds the part that the payload and the covered tags decide to `tag`.
   void add_hash(Geometry geometry, ByteView payload, ByteView covered_tags, uint8_t* tag) const;
+  /// Does `add_hash` for every symbol and `wanted` checker, in a table with a row for each symbol and a column for each
+  /// checker. `wanted` must ascend, and must include every checker that one of its checkers covers.
+  static void add_hashes(const Symbols& symbols, std::span<const Checker> checkers, std::span<const uint16_t> wanted,
+                         MutableBytes table);
 
  private:
   struct State;

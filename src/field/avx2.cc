@@ -42,7 +42,8 @@ RM_TARGET uint8_t dot(const uint8_t* a, const uint8_t* b, size_t bytes) {
 
 }  // namespace
 
-const Kernels kAvx2Kernels{"avx2", NibbleTiles<Avx2>::combine, NibbleTiles<Avx2>::eliminate, dot};
+const Kernels kAvx2Kernels{"avx2", NibbleTiles<Avx2>::combine, NibbleTiles<Avx2>::eliminate, dot,
+                           weigh_blocks_in_planes};
 
 }  // namespace relaymesh::field
 

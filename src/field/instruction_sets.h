@@ -12,6 +12,9 @@ extern const Kernels kAvx2Kernels;
 extern const Kernels kAvx512Kernels;
 extern const Kernels kGfniKernels;
 
+void weigh_blocks_in_planes(std::span<const BlockKey* const> keys, std::span<const std::span<const uint8_t>> blocks,
+                            uint8_t* sums);
+
 /// As a truth table for AVX-512.
 inline constexpr int kThreeWayXor = 0x96;
 #endif

@@ -29,6 +29,17 @@ struct Weights {
   }
 };
 
+inline constexpr size_t kBlockRows = 64;
+inline constexpr size_t kBlockLanes = 256;
+inline constexpr size_t kBlockSums = 4;
+
+/// Weights for a *block*, which is rows of lanes. For each of several sums, a byte's weight is its row's times its
+/// lane's.
+struct BlockKey {
+  uint8_t lanes[kBlockSums][kBlockLanes];
+  uint8_t rows[kBlockSums][kBlockRows];
+};
+
 /// The loops over many bytes, for one instruction set. No pointer needs any alignment.
 struct Kernels {
   std::string_view name;
@@ -40,6 +51,10 @@ struct Kernels {
   void (*eliminate)(uint8_t* rows, size_t count, uint8_t* pivot, size_t column, size_t bytes);
   /// The sum over i of a[i] * b[i].
   uint8_t (*dot)(const uint8_t* a, const uint8_t* b, size_t bytes);
+  /// Writes each block's sums under every key in turn. A block may be cut short anywhere. Null where `combine` and
+  /// `dot` are as quick, one key at a time.
+  void (*weigh_blocks)(std::span<const BlockKey* const> keys, std::span<const std::span<const uint8_t>> blocks,
+                       uint8_t* sums) = nullptr;
 };
 
 /// Those that this CPU runs, fastest first.

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <set>
 
 #include "coding/decoder.h"
@@ -95,6 +96,41 @@ TEST_P(Coding, EveryKernelAcceptsTheTagsOfEveryOther) {
     carry_through_the_mixer({12, 333});
   }
   field::choose_kernels(*field::supported_kernels().front());
+}
+
+/// The sender may hash under all the keys together, and a node never does. The covered tags cross the ends of rows and
+/// of blocks.
+TEST_P(Coding, EveryNodeOfALongChainAcceptsTheTagsOfEveryKernel) {
+  struct Shape {
+    uint16_t nodes;
+    uint32_t symbols;
+    uint32_t elements;
+  };
+  for (const auto [nodes, k, elements] : {Shape{4, 1, 16384}, Shape{5, 1, 131072}, Shape{7, 2, 32760},
+                                          Shape{30, 40, 450}, Shape{35, 3, 16300}, Shape{140, 2, 8300}}) {
+    // The first node is not on the link.
+    std::vector<Checker> chain{{TagKey(random_.array<32>()), {}}};
+    std::vector<uint16_t> places(nodes);
+    std::iota(places.begin(), places.end(), 1);
+    for (const uint16_t place : places) {
+      chain.push_back({TagKey(random_.array<32>()), {places.begin() + place, places.end()}});
+    }
+    const Geometry geometry{k, elements * element_bytes_, GetParam()};
+    source_ = Buffer::allocate(geometry.source_bytes());
+    random_.fill(source_.writable());
+    for (const field::Kernels* kernels : field::supported_kernels()) {
+      for (const uint32_t count : {k, 2 * k}) {
+        field::choose_kernels(*kernels);
+        Symbols symbols =
+            encode(source_, geometry, header_, chain, std::vector<Output>{{count, places}}, random_).front();
+        field::choose_kernels(*field::supported_kernels().front());
+        for (const uint16_t place : places) {
+          ASSERT_TRUE(chain[place].key.verify(header_, symbols)) << kernels->name << ", " << place << " of " << nodes;
+          symbols = strip_own_tag(symbols);
+        }
+      }
+    }
+  }
 }
 
 TEST_P(Coding, AnyKStripesDecodeAndFewerNeverDo) {

@@ -116,6 +116,36 @@ TEST_P(EachKernel, EliminatesAndTakesInnerProducts) {
   }
 }
 
+TEST_P(EachKernel, WeighsBlocksOfAnyLengthUnderAnyNumberOfKeys) {
+  if (kernels().weigh_blocks == nullptr) return;
+  constexpr size_t kMostBytes = kBlockRows * kBlockLanes;
+  for (const size_t count : {1, 2, 3, 4, 5, 6, 7, 31, 32, 33, 67}) {
+    std::vector<BlockKey> keys(count);
+    std::vector<const BlockKey*> listed;
+    for (BlockKey& key : keys) {
+      random_.fill({reinterpret_cast<uint8_t*>(&key), sizeof key});
+      listed.push_back(&key);
+    }
+    const size_t most = count % 2 == 1 ? kMostBytes : 1 + random_.below(kMostBytes);
+    std::vector<Bytes> blocks{noise(1), noise(most), noise(0), noise(most / 2)};
+    for (size_t i = 0; i < 8; ++i) blocks.push_back(noise(random_.below(most)));
+    Bytes right;
+    for (const Bytes& block : blocks) {
+      for (size_t i = 0; i < count * kBlockSums; ++i) {
+        const BlockKey& key = keys[i / kBlockSums];
+        const size_t t = i % kBlockSums;
+        uint8_t& sum = right.emplace_back(0);
+        for (size_t at = 0; at < block.size(); ++at) {
+          sum ^= multiply(block[at], multiply(key.rows[t][at / kBlockLanes], key.lanes[t][at % kBlockLanes]));
+        }
+      }
+    }
+    Bytes sums(right.size());
+    kernels().weigh_blocks(listed, std::vector<ByteView>(blocks.begin(), blocks.end()), sums.data());
+    ASSERT_EQ(sums, right) << count;
+  }
+}
+
 TEST_P(EachKernel, InvertsWhatHasFullRankAndNothingElse) {
   for (size_t size = 1; size <= 128; size += 1 + size / 8) {
     Matrix matrix = random_matrix(size, size);
