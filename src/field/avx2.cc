@@ -27,15 +27,21 @@ struct Avx2 {
   RM_TARGET_INLINE static __m256i add(__m256i a, __m256i b, __m256i c) { return a ^ b ^ c; }
 };
 
-/// Horner's rule over the bits of `b`, from the top.
+/// Sums the bytes of `a` that each bit of `b` selects, and then takes those sums by Horner's rule, from the top.
 RM_TARGET uint8_t dot(const uint8_t* a, const uint8_t* b, size_t bytes) {
   const __m256i zero = _mm256_setzero_si256();
-  __m256i sum = zero;
-  for (int bit = 0; bit < 8; ++bit) {
-    sum = _mm256_add_epi8(sum, sum) ^ (_mm256_cmpgt_epi8(zero, sum) & _mm256_set1_epi8(kReduction));
-    for (size_t at = 0; at < bytes; at += sizeof sum) {
-      sum ^= Avx2::load(a + at) & _mm256_cmpgt_epi8(zero, _mm256_slli_epi16(Avx2::load(b + at), bit));
+  __m256i selected[8] = {};
+  for (size_t at = 0; at < bytes; at += sizeof zero) {
+    const __m256i values = Avx2::load(a + at);
+    __m256i bits = Avx2::load(b + at);
+    RM_UNROLL for (__m256i& sum : selected) {
+      sum ^= _mm256_blendv_epi8(zero, values, bits);
+      bits = _mm256_add_epi8(bits, bits);
     }
+  }
+  __m256i sum = zero;
+  RM_UNROLL for (const __m256i& next : selected) {
+    sum = _mm256_add_epi8(sum, sum) ^ _mm256_blendv_epi8(zero, _mm256_set1_epi8(kReduction), sum) ^ next;
   }
   return sum_bytes(static_cast<uint64_t>(sum[0] ^ sum[1] ^ sum[2] ^ sum[3]));
 }
