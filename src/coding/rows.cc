@@ -21,6 +21,23 @@ std::optional<Buffer> as_source_slice(const Symbols& symbols, const Buffer& sour
   return source.slice(first * geometry.symbol_bytes, size_t{symbols.count} * geometry.symbol_bytes);
 }
 
+/// Whether every element of some wide coefficients lies in GF(2^8), as those of the Cauchy code do.
+bool is_narrow(ByteView coefficients) {
+  for (size_t at = 1; at < coefficients.size(); at += 2) {
+    if (coefficients[at] != 0) return false;
+  }
+  return true;
+}
+
+/// Coefficients that lie in GF(2^8), a byte each.
+Buffer narrowed(const Symbols& symbols) {
+  if (!symbols.geometry.wide) return symbols.coefficients;
+  Buffer narrow = Buffer::allocate(symbols.coefficients.size() / 2);
+  const MutableBytes bytes = narrow.writable();
+  for (size_t at = 0; at < bytes.size(); ++at) bytes[at] = symbols.coefficients.view()[2 * at];
+  return narrow;
+}
+
 }  // namespace
 
 Rows rows_of(std::span<const Symbols> inputs) {
@@ -103,7 +120,11 @@ void write_code_row(size_t index, MutableBytes row, Geometry geometry, Random& r
 }
 
 void write_payloads(const Buffer& source, Geometry geometry, std::span<Symbols> results) {
-  const size_t parts = geometry.element_bytes();
+  // A weight in GF(2^8) acts alike on both halves of a wide symbol, which is then one row and takes half the products.
+  const bool in_halves = geometry.wide && !std::ranges::all_of(results, [](const Symbols& symbols) {
+                           return is_narrow(symbols.coefficients.view());
+                         });
+  const size_t parts = in_halves ? 2 : 1;
   field::ShortList<Buffer> weights;
   RowList<const uint8_t> coefficients;
   RowList<uint8_t> out;
@@ -113,13 +134,13 @@ void write_payloads(const Buffer& source, Geometry geometry, std::span<Symbols> 
       continue;
     }
     symbols.payload = Buffer::allocate(size_t{symbols.count} * geometry.symbol_bytes);
-    weights.push_back(all_rows(symbols.coefficients, symbols.count, geometry));
+    weights.push_back(in_halves ? all_rows(symbols.coefficients, symbols.count, geometry) : narrowed(symbols));
     append_rows(coefficients, weights.back().view(), symbols.count * parts);
     append_rows(out, symbols.payload.writable(), symbols.count * parts);
   }
   if (out.empty()) return;
   RowList<const uint8_t> in;
-  append_rows(in, source.view(), geometry.coefficient_bytes());
+  append_rows(in, source.view(), geometry.source_symbols * parts);
   field::Matrix(coefficients, in.size()).apply(in, out, geometry.symbol_bytes / parts);
 }
 
