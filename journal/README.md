@@ -114,6 +114,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Pacing between busy processors](pacing.md)
 - [Link security: a TLS handshake, then only heads are sealed](link-security.md)
 - [The links' cipher](link-cipher.md)
+- [What each byte costs without AVX-512](bytes-without-avx512.md)
 - [Links on threads](links-on-threads.md)
 - [The packet path: what a cold relay still had to give](packet-path.md)
 - [A relay's CPU and memory](relay-cpu.md)

@@ -3,7 +3,7 @@
 // Eight elements are held as eight *planes*: plane i is a byte with bit i of each. A product of two elements is then
 // one of two polynomials of planes, which Karatsuba's method does in 27 products of bits where the plain one takes 64.
 // One shuffle does 32 such products for each lane: those of four rows, which are its index, with the eight weights that
-// two keys have for each. Making planes of a block costs as much as one key's sums did, and every key shares them.
+// two keys have for each. Making a block's planes costs about as much as a nibble tile, and every key shares them.
 
 #if defined(__x86_64__)
 
