@@ -11,6 +11,15 @@ target_include_directories(test_support PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_compile_definitions(test_support PUBLIC RELAYMESH_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
 target_link_libraries(test_support PUBLIC relaymesh_lab)
 
+# Under the sanitizers, the tests with the label `virtual` are for `scripts/test large`, and only that builds them.
+add_custom_target(large_tests)
+function(leave_to_large_tests)
+  if(RELAYMESH_SANITIZE)
+    set_target_properties(${ARGN} PROPERTIES EXCLUDE_FROM_ALL ON)
+    add_dependencies(large_tests ${ARGN})
+  endif()
+endfunction()
+
 # The longest programs run in parts, and start first, so that the other cores do not wait for one.
 set(parts_of_protocol 8)
 set(parts_of_planner 2)
@@ -21,6 +30,7 @@ function(add_test_program folder)
     add_test(NAME ${folder} COMMAND ${folder}_test)
     return()
   endif()
+  leave_to_large_tests(${folder}_test)
   foreach(part RANGE 1 ${parts_of_${folder}})
     math(EXPR index "${part} - 1")
     add_test(NAME ${folder}_${part} COMMAND ${folder}_test)
@@ -29,11 +39,10 @@ function(add_test_program folder)
   endforeach()
 endfunction()
 
-# A simulator runs a seed on every core, and CTest counts it as one. Several at once would starve the tests that keep
-# real time, so they give way. scripts/test runs all that is labelled `virtual` before those.
+# A simulator runs a seed on every core. That would starve the tests that keep real time, so it gives way.
 function(add_seeds_test name program)
   add_test(NAME ${name} COMMAND nice -n 19 $<TARGET_FILE:${program}> ${ARGN})
-  set_tests_properties(${name} PROPERTIES LABELS virtual)
+  set_tests_properties(${name} PROPERTIES LABELS virtual PROCESSORS 4)
 endfunction()
 
 # A folder with its own CMakeLists.txt builds itself. Any other folder's *_test.cc files are one test program.

@@ -13,7 +13,7 @@ foreach(name prefix package deploying upkeep upgrading groups sites hardening ba
   add_test(NAME install_${name} COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/${name}_test.py)
   set_tests_properties(install_${name} PROPERTIES
     ENVIRONMENT "RELAYMESH_BUILD=${CMAKE_BINARY_DIR};RELAYMESH_PACKAGES=${package_folder};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/mesh"
-    COST 100 SKIP_RETURN_CODE 77 FIXTURES_REQUIRED package)
+    PROCESSORS 2 COST 100 SKIP_RETURN_CODE 77 FIXTURES_REQUIRED package)
 endforeach()
 
 add_test(NAME install_image COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/image_test.py)

@@ -28,6 +28,8 @@ done
 rm -f /usr/sbin/policy-rc.d
 # With no lists to read, apt is quick and fetches nothing.
 mount -t tmpfs tmpfs /var/lib/apt/lists
+# Or each machine would index every manual page of the host.
+rm -f /var/lib/man-db/auto-update
 printf '#!/bin/sh\\nexec {python} /run/systemctl.py "$@"\\n' | install /dev/stdin /usr/bin/systemctl
 hostname {name}
 ip link set lo up

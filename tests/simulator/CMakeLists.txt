@@ -6,6 +6,7 @@ compile_in_units(simulator_objects 8)
 
 add_executable(simulator)
 target_link_libraries(simulator PRIVATE simulator_objects)
+leave_to_large_tests(simulator_objects simulator)
 # With slow processors or many narrow links, some seeds fail the other checkers: see docs/known-issues.md.
 set(overload_checkers exactness,progress,carriage,memory,reserve,blame)
 if(RELAYMESH_SANITIZE)
@@ -38,6 +39,7 @@ add_seeds_test(simulator_repeats simulator 301 16 --twice)
 add_executable(seeds_test seeds_test.cc "$<FILTER:$<TARGET_OBJECTS:simulator_objects>,EXCLUDE,/main[.]cc>")
 target_link_libraries(seeds_test PRIVATE test_support GTest::gtest_main)
 add_test(NAME simulator_seeds COMMAND seeds_test)
+set_tests_properties(simulator_seeds PROPERTIES LABELS virtual COST 300)
 
 include(../planted_bugs.cmake)
 file(GLOB bugs CONFIGURE_DEPENDS bugs/*.cmake)
