@@ -250,7 +250,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Two very slow disks of three stop the sound member's shards (partly open)](bugs/two-slow-disks-stop-a-shard.md)
 - [`group create` pauses a gateway that has a stoppable backlog (open)](bugs/group-create-pauses-with-a-stoppable-backlog.md)
 - [`infeasible` came late, and batches crossed the broken cut](bugs/late-refusals.md)
-- [`may-stop` allows an uplink that leads to a dead relay (open)](bugs/may-stop-allows-an-uplink-to-a-dead-relay.md)
 - [`send --all` of a large file never ends when it is run again (open)](bugs/send-all-of-a-large-file-never-ends.md)
 - [`trace` says that a refused upload ended early (open)](bugs/trace-says-a-refused-upload-ended-early.md)
 - [`withdraw NAME` stopped an earlier, good file of that name (partly open)](bugs/withdraw-stops-an-earlier-file.md)
@@ -931,6 +930,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`map keys`, `fetch` and `compare` each left something out](bugs/map-commands-miss-keys-and-changes.md)
 - [`map publish --wait` repeated a `403` until its timeout](bugs/publish-repeats-a-403.md)
 - [`map publish --wait` said that every node had the map, though a member lacked it](bugs/waiting-member-hides-the-list.md)
+- [`may-stop` allowed a relay that led to a dead one](bugs/may-stop-allows-an-uplink-to-a-dead-relay.md)
 - [`may-stop` said yes beside a failure, and batches were then refused](bugs/may-stop-says-yes-beside-a-failure.md)
 - [`plan --each` missed a stall of small batches](bugs/each-judges-one-plan.md)
 - [`plan --scale` let a standby session grow twice as far as it can](bugs/scale-mixes-plans.md)

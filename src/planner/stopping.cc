@@ -111,9 +111,12 @@ std::optional<std::set<NodeId>> StopPlanner::prove(size_t session) const {
 }
 
 Harm::Kind StopPlanner::harm_to_routes(size_t session, size_t routes_left) const {
-  return routes_left == 0 || is_refused(whole_, network_.sessions()[session], closed_for(session))
-             ? Harm::Kind::kRefused
-             : Harm::Kind::kUnprotected;
+  const network::Session& terms = network_.sessions()[session];
+  const Conditions closed = closed_for(session);
+  const bool refuses =
+      routes_left == 0 || is_refused(whole_, terms, closed) ||
+      is_refused(whole_, terms, failing_links_in_reach(*SessionGraph(whole_, terms.policy), terms.from, closed));
+  return refuses ? Harm::Kind::kRefused : Harm::Kind::kUnprotected;
 }
 
 std::vector<Harm> StopPlanner::try_stop(std::span<const NodeId> relays) {

@@ -48,6 +48,27 @@ class MayStopYesTest(CaseTest):
             self.assertFalse(within(25, lambda: to_b.put(os.urandom(8).hex()).status == 422),
                              "the session is refused after a yes")
 
+    def assert_no_refusal_after_a_yes(self, pairs: list[tuple[str, str]], dead: str, relay: str) -> None:
+        mesh = self.mesh(network_of(pairs, ["ab"], {})).start()
+        to_b = mesh["a"].channel("b")
+        to_b.deliver("first")
+        mesh[dead].kill()
+        awaited(lambda: keep_busy(to_b) and to_b.state() == "degraded", "the session was degraded")
+        awaited(lambda: keep_busy(to_b) and mesh.operate("may-stop", relay).returncode != 2, "it was known", 0.3)
+        if within(SETTLING_S, lambda: keep_busy(to_b) and allowed(mesh, relay), 0.3):
+            mesh[relay].stop()
+            self.assertFalse(within(25, lambda: to_b.put(os.urandom(8).hex()).status == 422),
+                             "the session is refused after a yes")
+
+    def test_no_refusal_follows_a_yes_to_an_uplink_that_leads_only_to_a_dead_relay(self) -> None:
+        pairs = [("a", "r1"), ("a", "r2"), ("a", "r3"), ("r1", "r3"), ("r2", "b"), ("r3", "b")]
+        self.assert_no_refusal_after_a_yes(pairs, "r3", "r1")
+
+    def test_no_refusal_follows_a_yes_to_one_of_several_relays_that_lead_to_a_dead_one(self) -> None:
+        near, far = ("r1", "r2", "r3"), ("r4", "r5")
+        pairs = [("a", one) for one in near] + [(one, other) for one in near for other in far]
+        self.assert_no_refusal_after_a_yes(pairs + [(other, "b") for other in far], "r5", "r2")
+
     def test_a_group_keeps_its_relays_though_one_member_has_lost_its_line(self) -> None:
         """Its shards have moved, and the session is protected."""
         mesh = self.mesh()

@@ -45,6 +45,24 @@ int plain_max_flow(const Network& network, const Session& session, const Conditi
   return flow;
 }
 
+/// The links on which a sender meets these failures, once those relays have stopped.
+Conditions met_by(const Network& network, NodeId sender, const Conditions& real, const std::set<NodeId>& stopped) {
+  std::set reached{sender};
+  Conditions met;
+  for (size_t round = 0; round < network.nodes().size(); ++round) {
+    for (size_t at = 0; at < network.links().size(); ++at) {
+      const network::Link& link = network.links()[at];
+      if (!reached.contains(link.from)) continue;
+      if (is_closed(network, real, link.from, link.to)) {
+        met.closed_links.insert(static_cast<LinkId>(at));
+      } else if (network.is_relay(link.to) && !stopped.contains(link.to)) {
+        reached.insert(link.to);
+      }
+    }
+  }
+  return met;
+}
+
 /// Four banks and 16 relays, with failures that all see and some that one bank sees.
 struct TroubledMap {
   explicit TroubledMap(uint64_t seed) : random(Random::from_seed(seed)) {
@@ -71,7 +89,8 @@ struct TroubledMap {
     closed.closed_relays.insert(stopped.begin(), stopped.end());
     return plain_max_flow(network, network.sessions()[session], closed);
   }
-  /// Whether the stop costs the session a route that it needs, for some choice of which failures are real.
+  /// Whether the stop costs the session a route that it needs, for some choice of which failures are real. A
+  /// failure that the stop hides from the sender takes no route away.
   [[nodiscard]] bool may_lose_a_route(size_t at, const std::vector<NodeId>& stopped) const {
     const Session& session = network.sessions()[at];
     const Conditions all = trouble.for_sender(session.from);
@@ -81,11 +100,12 @@ struct TroubledMap {
       const auto is_left_out = [&](auto) { return std::exchange(bits, bits / 2) % 2 == 0; };
       std::erase_if(real.closed_relays, is_left_out);
       std::erase_if(real.closed_links, is_left_out);
-      const int needed = std::min(static_cast<int>(session.z) + 1, plain_max_flow(network, session, real));
       // One that is down has stopped already.
-      for (const NodeId relay : stopped) {
-        if (!trouble.shared.closed_relays.contains(relay)) real.closed_relays.insert(relay);
-      }
+      std::set<NodeId> running(stopped.begin(), stopped.end());
+      std::erase_if(running, [&](NodeId relay) { return trouble.shared.closed_relays.contains(relay); });
+      const int needed = std::min(static_cast<int>(session.z) + 1,
+                                  plain_max_flow(network, session, met_by(network, session.from, real, running)));
+      real.closed_relays.merge(running);
       if (plain_max_flow(network, session, real) < needed) return true;
     }
     return false;
@@ -159,15 +179,30 @@ TEST(StopPlanner, TurnsNoNoIntoAYesForMoreDoubt) {
 }
 
 TEST(StopPlanner, LetsNoWaveBreakAnotherCutOfADegradedSession) {
-  std::vector<NamedLink> links{{"ash-1>bank-b"}, {"ash-2>bank-b"}};
+  std::vector<NamedLink> links{{"ash-1>bank-b"}, {"ash-2>bank-b"}, {"oak-1>ash-2"}};
   for (const std::string near : {"oak-1", "oak-2", "oak-3"})
-    links.insert(links.end(), {{"bank-a>" + near}, {near + ">ash-1"}, {near + ">ash-2"}});
+    links.insert(links.end(), {{"bank-a>" + near}, {near + ">ash-1"}});
   const Network bare = network_of(links);
   const Network network = with_sessions(bare, {{id_of(bare, "bank-a"), id_of(bare, "bank-b"), 1, 1}});
   const Trouble trouble{{{id_of(bare, "ash-2")}}};
   StopPlanner stops(network, {}, allocate(network, {.recoding = false}), trouble, 1);
   EXPECT_THAT(stops.try_stop(std::array{id_of(bare, "oak-2")}), IsEmpty());
   EXPECT_THAT(stops.try_stop(std::array{id_of(bare, "oak-3")}), ElementsAre(FieldsAre(Harm::Kind::kRefused, 0)));
+}
+
+TEST(StopPlanner, KeepsEachRelayThroughWhichTheSenderTestsADeadOne) {
+  const Network bare = network_of({{"bank-a>oak-1"},
+                                   {"oak-1>bank-b"},
+                                   {"bank-a>elm-1"},
+                                   {"elm-1>bank-b"},
+                                   {"bank-a>fir-1"},
+                                   {"fir-1>elm-1"},
+                                   {"bank-a>ash-1"},
+                                   {"ash-1>oak-1"}});
+  const Network network = with_sessions(bare, {{id_of(bare, "bank-a"), id_of(bare, "bank-b"), 1, 1}});
+  StopPlanner stops(network, {}, allocate(network, {.recoding = false}), {{{id_of(bare, "elm-1")}}}, 1);
+  EXPECT_THAT(stops.try_stop(std::array{id_of(bare, "ash-1")}), IsEmpty());
+  EXPECT_THAT(stops.try_stop(std::array{id_of(bare, "fir-1")}), ElementsAre(FieldsAre(Harm::Kind::kRefused, 0)));
 }
 
 TEST(SlackFinder, FollowsAPlainMaxFlowAsFailuresComeAndGo) {
