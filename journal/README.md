@@ -434,6 +434,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A node that was down for the end of its rotation stayed out while there was no coordinator](bugs/missed-rotation-keeps-a-node-out.md)
 - [A node that woke from a pause closed its own links](bugs/paused-node-closes-its-links.md)
 - [A page of names that could not be read gave blank entries](bugs/unreadable-page-gives-blanks.md)
+- [A page that was dated again twice was in two bills](bugs/page-dated-twice-is-in-two-bills.md)
 - [A page that was refused under a wrong clock was billed twice](bugs/wrong-clock-bills-a-page-twice.md)
 - [A passing shortage of disk space gave `413`, which is final](bugs/passing-shortage-gives-413.md)
 - [A paused member made a long poll miss the others' batches](bugs/paused-member-deafens-a-poll.md)

@@ -6,4 +6,4 @@
 - **Fix:** The gateway does so only if the coordinator's clock finds the day impossible too. Both clocks may be wrong, and earlier releases have stored such copies, so `bill` also follows a copy's `counted_from` to the first day, and bills only what the first lacks.
 - **Test:** `test_a_page_that_is_refused_while_its_gateways_clock_is_wrong_is_billed_once` and `BillTest.APageThatWasDatedAgainAddsOnlyWhatItsFirstCopyLacks`.
 - **Cost:** One more request for each day that such a copy began on.
-- **What is left:** A page that was dated again twice, with the two copies in different periods, has what its first lacks in both bills.
+- **Later:** A page that was dated again twice [was still in two bills](page-dated-twice-is-in-two-bills.md).

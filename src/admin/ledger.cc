@@ -304,7 +304,7 @@ Status Ledger::read_bank(NodeId bank, Reading& reading, const Take& take) {
   std::optional<Period> of_a_stranger;
   std::vector<std::string> of_another_period;
   const auto fetch = [&](Day day) { return pages_of(bank, day, of_another_period); };
-  PageOnce page_once(fetch);
+  PageOnce page_once(reading.period.first, fetch);
   PayloadOnce payload_once(reading.period.first, fetch);
   for (Day day = reading.period.first; day <= reading.period.last; day += days(1)) {
     const size_t earlier_faults = faults.size();
@@ -351,6 +351,11 @@ Status Ledger::read_bank(NodeId bank, Reading& reading, const Take& take) {
   }
 
   add_sentences(reading.findings.lacks, name, std::move(faults));
+  if (const std::set<Day>& earlier = page_once.earlier_days(); !earlier.empty()) {
+    reading.findings.notes.push_back(
+        fmt::format("{}: a wrong clock dated some of its pages on {} too, and the bill of that time has them", name,
+                    to_text(Period{*earlier.begin(), *earlier.rbegin()})));
+  }
   if (of_a_stranger) {
     reading.findings.notes.push_back(fmt::format(
         "{}: pages of {} are left out, since a key that was never its own signed them, under a map that was not kept",

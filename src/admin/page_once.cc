@@ -7,6 +7,10 @@ node::LedgerPage counts_of(const node::LedgerPage& page) {
   return {.lines = page.lines, .payload_bytes = page.payload_bytes, .saved_bytes = page.saved_bytes};
 }
 
+bool is_dated_again(const node::LedgerPage& page) {
+  return page.place.sequence != 0 && node::day_of(page.place.counted_from) != page.day;
+}
+
 void take_off(uint64_t& count, uint64_t counted) { count -= std::min(count, counted); }
 
 void take_off(node::ByteCounts& counts, const node::ByteCounts& counted) {
@@ -25,8 +29,30 @@ void take_off_each(Counts& all, const Counts& counted) {
 }  // namespace
 
 Result<bool> PageOnce::trim(node::LedgerPage& page) {
+  if (!is_dated_again(page)) return false;
+  if (!earlier_copies_) RM_TRY(find_earlier_copies());
+  if (auto earlier = earlier_copies_->extract(page.id)) {
+    earlier_days_.insert(earlier.mapped().day);
+    RM_TRY(count(earlier.mapped()));
+  }
+  return count(page);
+}
+
+Status PageOnce::find_earlier_copies() {
+  earlier_copies_.emplace();
+  for (node::Day day = first_day_ - node::kOldestPage; day < first_day_; day += std::chrono::days(1)) {
+    RM_ASSIGN(const std::vector<CheckedPage> pages, fetch_(day));
+    for (const CheckedPage& checked : pages) {
+      if (!is_dated_again(checked.page)) continue;
+      node::LedgerPage& fullest = earlier_copies_->try_emplace(checked.page.id, checked.page).first->second;
+      if (counts_of(checked.page).is_later_than(counts_of(fullest))) fullest = checked.page;
+    }
+  }
+  return {};
+}
+
+Result<bool> PageOnce::count(node::LedgerPage& page) {
   const node::Day began = node::day_of(page.place.counted_from);
-  if (page.place.sequence == 0 || began == page.day) return false;
   const auto [day, is_new_day] = counted_.try_emplace(began);
   if (is_new_day) {
     RM_ASSIGN(const std::vector<CheckedPage> firsts, fetch_(began));

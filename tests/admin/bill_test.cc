@@ -195,6 +195,20 @@ TEST_F(BillTest, APageThatWasDatedAgainAddsOnlyWhatItsFirstCopyLacks) {
   EXPECT_EQ(bill().value().rows().at({}).sent.bytes, kGb) << "the bill of its first day has the rest";
 }
 
+TEST_F(BillTest, APageThatWasDatedAgainInTwoPeriodsIsInTheEarlierOnesBill) {
+  node::LedgerPage again = page();
+  again.place.counted_from = day + days(50);
+  for (const int back : {0, 40}) {
+    again.day = again.place.previous_day = day - days(back);
+    again.place.counted_until = again.day + 1h;
+    post(kEast, again);
+  }
+  EXPECT_EQ(east().sent.bytes, 0);
+  EXPECT_THAT(findings.notes, ::testing::Contains(HasSubstr("dated some of its pages on 2026-12-22 too")));
+  period = {day - days(40), day - days(40)};
+  EXPECT_EQ(bill().value().rows().at({}).sent.bytes, 60 * kGb);
+}
+
 TEST_F(BillTest, LeavesOutAPageWhoseMapLacksItsBank) {
   network::Map joined = map(2);
   std::vector<network::Node> nodes = joined.network.nodes();

@@ -48,6 +48,33 @@ class LedgerGapsTest(CaseTest):
         controller.stop_banks("a")
         self.assertLess(controller.billed_bytes("a"), 1.5 * before, "the close is billed twice")
 
+    def test_a_page_that_is_dated_again_twice_is_in_one_bill(self) -> None:
+        """The clocks are 20 days ahead at the close, then right, and then 10 days behind."""
+        mesh = self.mesh()
+        a = mesh["a"]
+        mesh.sign(environment=clock_out_by(-30 * DAY_S))
+        mesh.start()
+        for node in mesh.nodes.values():
+            node.stop()
+            node.environment = clock_out_by(20 * DAY_S)
+        mesh.start("coordinator")["a"].channel("b").deliver("close", os.urandom(CLOSE_BYTES))
+        for node in mesh.nodes.values():
+            if node.is_running():
+                node.stop()
+
+        def billed_on(offset: int) -> int:
+            bill = mesh.operate("bill", "--from", day(offset - 1), "--to", day(offset + 1), "--by", "bank")
+            return sum(int(row["bytes"]) for row in rows_of(bill) if row["bank"] == "a")
+
+        for offset in (0, -10):
+            for node in (mesh.coordinator, a):
+                node.environment = clock_out_by(offset * DAY_S)
+            mesh.coordinator.restart() if mesh.coordinator.is_running() else mesh.coordinator.start()
+            a.start()
+            awaited(lambda: billed_on(offset) > 2 * CLOSE_BYTES, "the close was dated again", 0.3)
+            a.stop()
+        self.assertLess(billed_on(0), CLOSE_BYTES, "the close is in both bills")
+
     def test_a_map_that_is_signed_ahead_hides_no_missing_page(self) -> None:
         """It ends the banks' sessions. Before it is published, they make a last close with the coordinator down."""
         mesh = self.mesh()
