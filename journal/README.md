@@ -777,6 +777,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Salvage stopped at a peer whose name has a slash](bugs/salvage-stops-at-slash-in-peer.md)
 - [Sessions paid for full copies whenever a relay was late](bugs/bystanders-bill-under-load.md)
 - [Silent uploads held up a new owner's others](bugs/silent-uploads-hold-up-a-new-owner.md)
+- [Six smaller faults of the dashboard](bugs/six-faults-of-the-dashboard.md)
 - [Slow uploads held up other peers](bugs/slow-uploads.md)
 - [Small batches to a stuck peer took nearly the whole disk](bugs/small-batches-starve-peers.md)
 - [Soon after one member's restart, the owner's failure costs a whole copy](bugs/failover-waits-for-whole-copy.md)
@@ -802,6 +803,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [The collector took its own look at a file for the bank's, and unread files were lost with their folder](bugs/own-read-loses-unread.md)
 - [The commands never left a dead member whose proxy answered 502](bugs/commands-stay-with-a-dead-members-proxy.md)
 - [The coordinator's memory grew for hours](bugs/coordinator-memory-grows.md)
+- [The dashboard blamed a bank's uplinks for a member that was cut off](bugs/dashboard-believes-a-cut-off-member.md)
 - [The dashboard counted a session's past dollars again when it returned to the map](bugs/returned-session-counts-its-past-again.md)
 - [The dashboard said "No billed traffic" of billed traffic](bugs/dashboard-denies-billed-traffic.md)
 - [The dashboard said "Not by the deadline" of a compressed batch that was in good time](bugs/compressed-backlog-looks-late.md)
@@ -813,6 +815,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [The example reader died of a proxy's error page](bugs/example-reader-dies-of-a-502.md)
 - [The folders of an earlier group took over a new one](bugs/earlier-group-takes-over.md)
 - [The history of takeovers failed now and then with `never_stale`](bugs/history-heals-a-stale-majority.md)
+- [The history said that no bank waited in the first of two outages](bugs/history-gives-a-wait-to-one-outage.md)
 - [The hot folders collected the unread files of an ended channel](bugs/ended-channel-collects-unread-files.md)
 - [The hot folders filled the audit log after a bank had left](bugs/folders-ask-for-an-ended-inbox.md)
 - [The hot folders overwrote a signed receipt](bugs/folders-overwrite-receipts.md)
@@ -924,6 +927,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`group create` stopped the spooling for a peer that was down](bugs/group-create-stops-spooling.md)
 - [`group create` turned a known lack into "nothing newer"](bugs/group-forgets-a-known-lack.md)
 - [`history` ended a member's link failure that lasted](bugs/history-ends-a-members-link-failure.md)
+- [`history` said that banks waited while members restarted cleanly](bugs/history-takes-a-handover-for-a-wait.md)
 - [`incidents` pinned old evidence on the carrier that has the relay's id now](bugs/incidents-blame-the-later-carrier.md)
 - [`key import` took a cut TLS key, and an unwrapped key could be dumped](bugs/token-takes-a-cut-key.md)
 - [`leftovers list` deleted the only copy of a batch that had a receipt](bugs/leftovers-delete-the-only-copy.md)

@@ -31,6 +31,7 @@ class Explainer {
       case SessionCondition::kForked:
         return of_fork();
       case SessionCondition::kUnknown:
+        if (overview_.health.cut_off.contains(view_.from)) return of_cut_off(view_.from);
         if (is(view_.from, NodeState::kDown)) return {"sender_down", fmt::format("The gateway of {} is down", from_)};
         if (view_.blocked) return {"no_owner", fmt::format("No member of {} can serve it", from_)};
         if (const WatchedNode* bank = overview_.board.current(view_.from, overview_.now);
@@ -73,12 +74,15 @@ class Explainer {
                                   from_, to_, to_, to_)};
   }
 
+  [[nodiscard]] Cause of_cut_off(NodeId bank) const {
+    const network::Network& network = overview_.map.network;
+    return {"cut_off", fmt::format("{} runs, but is cut off. Restore its links to {}", name(bank),
+                                   some(network.names(network.neighbours(bank))))};
+  }
+
   [[nodiscard]] std::optional<Cause> of_a_bank_cut_off() const {
     for (const NodeId bank : {view_.from, view_.to}) {
-      if (!overview_.health.cut_off.contains(bank)) continue;
-      const network::Network& network = overview_.map.network;
-      return Cause{"cut_off", fmt::format("{} runs, but is cut off. Restore its links to {}", name(bank),
-                                          some(network.names(network.neighbours(bank))))};
+      if (overview_.health.cut_off.contains(bank)) return of_cut_off(bank);
     }
     return std::nullopt;
   }

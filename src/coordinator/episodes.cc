@@ -28,11 +28,17 @@ using Spells = std::vector<const Spell*>;
 /// A place in `kFamilyKinds`, and the carrier's or region's name.
 using Family = std::pair<size_t, std::string_view>;
 
+struct Share {
+  const Wait* wait = nullptr;
+  /// Or else only the part that fell within the episode.
+  bool is_whole = true;
+};
+
 struct Episode : TimeSpan {
   std::string_view kind;
   std::string what;
   std::set<std::string> nodes;
-  std::vector<const Wait*> waits;
+  std::vector<Share> waits;
   std::optional<Family> family;
   bool is_accusation = false;
   std::set<std::string> related;  ///< Relays and links whose failures it explains, beside those that `what` counts.
@@ -264,7 +270,8 @@ std::vector<Episode> group_failures(const Past& past) {
   return episodes;
 }
 
-/// Each wait goes with the largest failure that began with it, or else with the latest that was under way.
+/// Each wait goes with the largest failure that began with it, or else with the latest that was under way. It may
+/// take several to break a cut, so each other failure gets the part that fell in its time, unless that one replaced it.
 void add_waits(std::vector<Episode>& episodes, const Past& past) {
   std::ranges::stable_sort(episodes, {}, [](const Episode& one) { return std::pair(one.start, one.is_accusation); });
   std::vector<Episode> unexplained;
@@ -279,13 +286,21 @@ void add_waits(std::vector<Episode>& episodes, const Past& past) {
       return std::tuple(overlaps, began_with_it ? episode->nodes.size() : 0, episode->start);
     };
     if (!under_way.empty()) {
-      std::ranges::max(under_way, {}, fit)->waits.push_back(&wait);
+      const Episode* home = std::ranges::max(under_way, {}, fit);
+      const auto share = [&](Episode& episode) {
+        const bool overlaps = episode.start < wait.end && episode.end > std::max(wait.start, home->start);
+        if (&episode == home || overlaps) episode.waits.push_back({&wait, &episode == home});
+      };
+      for (Episode* episode : under_way) share(*episode);
+      for (auto later = next; later != episodes.end() && later->start < wait.end; ++later) share(*later);
       continue;
     }
     if (unexplained.empty() || unexplained.back().end + kNoticedTogether < wait.start)
       unexplained.push_back({wait, "waits", "no node was seen to fail"});
     widen(unexplained.back(), wait);
-    unexplained.back().waits.push_back(&wait);
+    unexplained.back().waits.push_back({&wait});
+    for (auto later = next; later != episodes.end() && later->start < wait.end; ++later)
+      later->waits.push_back({&wait, false});
   }
   episodes.insert(episodes.end(), unexplained.begin(), unexplained.end());
 }
@@ -299,13 +314,15 @@ std::string describe_waits(json::object& row, const Past& past, const Episode& e
     int64_t counted_until = 0;
   };
   std::map<std::string_view, Sufferer> by_name;
-  for (const Wait* wait : episode.waits) {
+  for (const auto& [wait, is_whole] : episode.waits) {
+    const int64_t from = is_whole ? wait->start : std::max(wait->start, episode.start);
+    const int64_t until = is_whole ? wait->end : std::min(wait->end, episode.end);
     for (const uint32_t end : {wait->from, wait->to}) {
       Sufferer& bank = by_name[past.banks[end]];
       bank.sessions.emplace(wait->from, wait->to);
-      bank.session_seconds += wait->end - wait->start;
-      bank.seconds += std::max<int64_t>(wait->end - std::max(wait->start, bank.counted_until), 0);
-      bank.counted_until = std::max(bank.counted_until, wait->end);
+      bank.session_seconds += until - from;
+      bank.seconds += std::max<int64_t>(until - std::max(from, bank.counted_until), 0);
+      bank.counted_until = std::max(bank.counted_until, until);
     }
   }
   std::vector<std::pair<std::string_view, Sufferer>> banks(by_name.begin(), by_name.end());
@@ -321,7 +338,10 @@ std::string describe_waits(json::object& row, const Past& past, const Episode& e
   return banks.empty() ? "No bank was seen to wait." : fmt::format("Waited: {}.", first_few(words, ", "));
 }
 
-std::string describe_cost(json::object& row, const Past& past, const Episode& episode) {
+bool is_failure(const Episode& episode) { return episode.kind != "map" && episode.kind != "gap"; }
+
+/// The bill cannot be split among failures that overlap, so a row says if others have some of the same dollars.
+std::string describe_cost(json::object& row, const Past& past, const Episode& episode, std::span<const Episode> all) {
   const auto total_at = [&](int64_t time) {
     const auto after = past.spent.upper_bound(time);
     return after == past.spent.begin() ? Past::Spending() : std::prev(after)->second;
@@ -331,8 +351,11 @@ std::string describe_cost(json::object& row, const Past& past, const Episode& ep
   row["billed_dollars"] = billed;
   row["optimum_dollars"] = optimum;
   if (optimum == 0) return "";
-  return fmt::format(" The mesh billed ${1:.{0}f}, against an optimum of ${2:.{0}f}.", optimum < 1 ? 6 : 2, billed,
-                     optimum);
+  const bool is_shared = std::ranges::any_of(all, [&](const Episode& other) {
+    return &other != &episode && is_failure(other) && other.start < episode.end && episode.start < other.end;
+  });
+  return fmt::format(" The mesh billed ${1:.{0}f}, against an optimum of ${2:.{0}f}.{3}", optimum < 1 ? 6 : 2, billed,
+                     optimum, is_shared ? " Rows that overlap this one count some of the same dollars." : "");
 }
 
 std::string time_text(int64_t time) { return node::to_text(WallTime(std::chrono::seconds(time))); }
@@ -359,10 +382,10 @@ std::string episodes_json(const Past& past, TimeSpan period) {
                      {"has_ended", episode.has_ended},
                      {"length", (episode.has_ended ? "" : "over ") + length_text(episode.end - episode.start)},
                      {"what", episode.what}};
-    if (episode.kind != "map" && episode.kind != "gap") {
+    if (is_failure(episode)) {
       row["nodes"] = json::value_from(episode.nodes);
       const std::string waits = describe_waits(row, past, episode);
-      const std::string cost = describe_cost(row, past, episode);
+      const std::string cost = describe_cost(row, past, episode, episodes);
       row["effect"] = waits + cost;
     }
     rows.push_back(std::move(row));

@@ -57,10 +57,23 @@ std::optional<std::string_view> state_to_keep(const Overview& overview, NodeId i
   return overview.health.suspects.contains(id) ? "suspect" : "up";
 }
 
+bool keeps_batches_waiting(const Overview& overview, const SessionView& view) {
+  // A shard is unserved for a moment at each handover, and its requests are held for the next owner.
+  const WatchedNode* sender = overview.board.current(view.from, overview.now);
+  if (view.condition == SessionCondition::kUnknown && sender != nullptr && sender->unserved_since)
+    return view.blocked && sender->heard - *sender->unserved_since >= kWaitingAfter;
+  return view.blocked || (view.is_current && view.watched->stalled_for() >= kWaitingAfter);
+}
+
 }  // namespace
 
 void HistoryLog::note(const Overview& overview) {
-  if (is_writing_ || overview.now - overview.board.started() < kFirstReportsTake) return;
+  const Instant now = overview.now;
+  if (now - std::exchange(last_look_, now) > std::chrono::seconds(kLongestQuiet)) woke_ = now;
+  // After a pause of its own, the reports that it lacks may be waiting to be read.
+  const bool lacks_reports = !overview.silent_banks.empty() || overview.unreported_sessions() > 0;
+  if (lacks_reports && now < woke_ + kFirstReportsTake) return;
+  if (is_writing_ || now - overview.board.started() < kFirstReportsTake) return;
   const int64_t time = runtime_.wall_time().time_since_epoch() / 1s;
   const node::Day day = node::day_of(runtime_.wall_time());
   Costs spent;
@@ -198,8 +211,7 @@ void HistoryLog::note_sessions(const Overview& overview, int64_t time, std::stri
   std::map<Ends, State> before = std::exchange(written_->sessions, {});
   std::map<std::pair<NodeId, State>, json::array> changes;
   for (const SessionView& view : overview.sessions) {
-    const State state(view.condition,
-                      view.blocked || (view.is_current && view.watched->stalled_for() >= kWaitingAfter));
+    const State state(view.condition, keeps_batches_waiting(overview, view));
     const auto was = before.extract({view.from, view.to});
     if (state != well) written_->sessions[{view.from, view.to}] = state;
     if (state != (was ? was.mapped() : well)) changes[{view.from, state}].emplace_back(network.node(view.to).name);

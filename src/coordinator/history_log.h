@@ -48,6 +48,8 @@ class HistoryLog {
   std::map<Ends, Instant> failing_since_;
   Costs spent_;
   int64_t last_time_ = 0;
+  Instant last_look_ = runtime_.now();
+  Instant woke_ = Instant::min();
   bool is_writing_ = false;
   bool has_failed_ = false;
   Lifetime lifetime_;

@@ -10,8 +10,6 @@ namespace {
 
 namespace json = boost::json;
 
-/// The log has a line every two seconds.
-constexpr int64_t kLongestQuiet = 6;
 /// Gateways give a suspect another chance from time to time, so it comes and goes while its fault lasts.
 constexpr int64_t kSuspectsRespite = 60;
 /// A relay is also accused just before it is known to be down, and just after.

@@ -10,6 +10,8 @@
 
 namespace relaymesh::coordinator {
 
+/// In seconds. The log has a line every two, so a longer time without one is a gap.
+inline constexpr int64_t kLongestQuiet = 6;
 /// In seconds. A link is written down as `failing` only then, since links beside any outage fail for a while.
 inline constexpr int64_t kFailingIsKeptAfter = 20;
 

@@ -16,6 +16,19 @@ using Path = std::filesystem::path;
 constexpr size_t kMaxDayBytes = size_t{1} << 30;
 /// A bank repeats an accusation each minute while it stands.
 constexpr Duration kSpellGap = 150s;
+/// A dead relay is accused for this long before it counts as down, and after it has returned.
+constexpr Duration kEdgeOfAnOutage = 60s;
+
+/// Joins the moment to the spells that are within `gap` of it, and forgets those that are a day old.
+void add_moment(std::map<WallTime, WallTime>& spells, WallTime time, Duration gap) {
+  std::pair joined(time, time);
+  std::erase_if(spells, [&](const auto& spell) {
+    if (spell.first - time > gap || time - spell.second > gap) return time - spell.second >= IncidentLog::kRecent;
+    joined = {std::min(joined.first, spell.first), std::max(joined.second, spell.second)};
+    return true;
+  });
+  spells.insert(joined);
+}
 
 Path path_of(const Path& folder, node::Day day) { return folder / (node::to_text(day) + ".incidents"); }
 
@@ -162,13 +175,7 @@ void IncidentLog::remember(const node::Incident& incident, WallTime time, const 
   std::erase_if(history.spells, [&](const auto& spell) { return time - spell.second >= kRecent; });
   if (history.spells.empty() || has_changed_hands) history = {};
   if (!carrier.empty()) history.carrier = carrier;
-  std::pair joined(time, time);
-  std::erase_if(history.spells, [&](const auto& spell) {
-    if (spell.first - time > kSpellGap || time - spell.second > kSpellGap) return false;
-    joined = {std::min(joined.first, spell.first), std::max(joined.second, spell.second)};
-    return true;
-  });
-  history.spells.insert(joined);
+  add_moment(history.spells, time, kSpellGap);
   history.banks.insert(incident.bank);
   for (const protocol::LinkEvidence& link : incident.accusation.suspect.evidence) {
     history.faults.insert(link.fault);
@@ -183,6 +190,27 @@ std::map<NodeId, IncidentLog::History> IncidentLog::recent(const network::Networ
            !network.has(std::max(entry.first, *entry.second.banks.rbegin()));
   });
   return recent;
+}
+
+void IncidentLog::note_outages(const MeshHealth& health) {
+  for (size_t place = 0; place < health.states.size(); ++place) {
+    if (health.states[place] == NodeState::kDown)
+      add_moment(outages_[static_cast<NodeId>(place)], runtime_.wall_time(), kSpellGap);
+  }
+}
+
+std::map<NodeId, IncidentLog::History> IncidentLog::unexplained(const network::Network& network) const {
+  std::map<NodeId, History> accused = recent(network);
+  std::erase_if(accused, [&](const auto& entry) {
+    const auto outages = outages_.find(entry.first);
+    if (outages == outages_.end() || entry.second.faults.contains(protocol::LinkFault::kCorrupt)) return false;
+    return std::ranges::all_of(entry.second.spells, [&](const auto& spell) {
+      return std::ranges::any_of(outages->second, [&](const auto& outage) {
+        return spell.first >= outage.first - kEdgeOfAnOutage && spell.second <= outage.second + kEdgeOfAnOutage;
+      });
+    });
+  });
+  return accused;
 }
 
 std::function<Result<Bytes>()> IncidentLog::day_reader(node::Day day) const {

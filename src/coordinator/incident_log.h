@@ -6,7 +6,7 @@
 
 #include "base/buffer.h"
 #include "base/runtime.h"
-#include "coordinator/status_board.h"
+#include "coordinator/mesh_health.h"
 #include "node/incident.h"
 #include "node/map_files.h"
 
@@ -42,6 +42,10 @@ class IncidentLog {
 
   /// By relay, and by the coordinator's clock.
   [[nodiscard]] std::map<NodeId, History> recent(const network::Network& network) const;
+  /// Call it every few seconds.
+  void note_outages(const MeshHealth& health);
+  /// The same as `recent`, without the relays that were accused only while they were down, and of no forgery.
+  [[nodiscard]] std::map<NodeId, History> unexplained(const network::Network& network) const;
   /// A job that reads the day's accusations, one blob after another. It blocks.
   [[nodiscard]] std::function<Result<Bytes>()> day_reader(node::Day day) const;
 
@@ -67,6 +71,8 @@ class IncidentLog {
   node::Day day_;
   std::map<NodeId, size_t> bytes_today_;
   std::map<NodeId, History> histories_;
+  /// By node, the first and last moment of each time that this run saw it down in the last day.
+  std::map<NodeId, std::map<WallTime, WallTime>> outages_;
   std::shared_ptr<std::mutex> writing_ = std::make_shared<std::mutex>();
   Lifetime lifetime_;
 };

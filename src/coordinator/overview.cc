@@ -140,7 +140,13 @@ void add_removed_sessions(Overview& overview, NodeId bank) {
 Outlook outlook_of(const Overview& overview) {
   if (overview.overdue_sessions > 0) return Outlook::kMissed;
   if (overview.blocked_sessions > 0) return Outlook::kBlocked;
-  if (overview.seconds_to_deadline && overview.seconds_to_drain > *overview.seconds_to_deadline) return Outlook::kLate;
+  if (overview.seconds_to_deadline && overview.seconds_to_drain > *overview.seconds_to_deadline) {
+    // The reserved rate stands in for a pace at first, and a session may go far faster than that.
+    const bool is_measured = std::ranges::any_of(overview.sessions, [&](const SessionView& view) {
+      return view.seconds_to_drain > *overview.seconds_to_deadline && view.watched->has_a_pace();
+    });
+    return is_measured ? Outlook::kLate : Outlook::kUnknown;
+  }
   const bool knows_all = overview.silent_banks.empty() && overview.absent_banks.empty() &&
                          overview.unreported_sessions() + overview.unproven_sessions + overview.undated_sessions == 0;
   return knows_all ? Outlook::kOnCourse : Outlook::kUnknown;

@@ -393,7 +393,9 @@ void Service::get_allocation(const Call& call) {
 }
 
 void Service::get_overview(const Call& call) {
-  call.exchange->respond(HttpResponse::json(200, overview_json(overview(), incidents_.recent(map().network))));
+  const Overview now = overview();
+  incidents_.note_outages(now.health);
+  call.exchange->respond(HttpResponse::json(200, overview_json(now, incidents_.unexplained(map().network))));
 }
 
 void Service::get_session(const Call& call) {

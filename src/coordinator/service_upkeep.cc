@@ -69,6 +69,7 @@ void Service::watch() {
   watch_timer_.set_after(node::Reporter::kGatewayEvery);
   const Overview now = overview();
   history_.note(now);
+  incidents_.note_outages(now.health);
   slack_.follow(shelf_.map(), now.health);
 }
 

@@ -28,8 +28,44 @@ void note_lost_links(WatchedNode& watched, const std::vector<node::LinkStatus>& 
   }
 }
 
+bool has_an_uplink(NodeId bank, const node::NodeStatus& status) {
+  return std::ranges::any_of(status.links, [&](const node::LinkStatus& link) {
+    return link.up && std::ranges::none_of(status.health.failing_links, [&](const protocol::LinkEvidence& failing) {
+             return failing.from == bank && failing.to == link.neighbour;
+           });
+  });
+}
+
+/// Whether the member has lost the others or all the relays, while the witness serves in its place.
+bool serves_without(NodeId bank, const WatchedNode& watched, const WatchedProcess& witness,
+                    const WatchedProcess& member) {
+  const node::GroupStatus& group = witness.status.group;
+  if (group.unserved_shards > 0 || group.answering_members.empty()) return false;
+  if (std::ranges::count(group.answering_members, member.status.group.member) == 0)
+    return member.status.group.unserved_shards > 0;
+  // An idle member is slow to miss its relays, so only a session shows that they work.
+  const auto is_protected = [&](NodeId to) {
+    const auto session = watched.sessions.find(to);
+    return session != watched.sessions.end() && session->second.status().state == protocol::SessionState::kProtected &&
+           !session->second.status().turns_away;
+  };
+  return member.receivers.empty() && !member.status.health.failing_links.empty() &&
+         !has_an_uplink(bank, member.status) && has_an_uplink(bank, witness.status) &&
+         std::ranges::any_of(witness.receivers, is_protected);
+}
+
+void note_cut_off_members(NodeId bank, WatchedNode& watched, Instant now) {
+  for (auto& entry : watched.members) {
+    entry.second.is_cut_off = std::ranges::any_of(watched.members, [&](const auto& witness) {
+      return witness.first != entry.first && is_fresh(witness.second, now) &&
+             serves_without(bank, watched, witness.second, entry.second);
+    });
+  }
+}
+
 /// A link is up if it is for any member. Where they differ otherwise, the worst shows.
-void merge(node::NodeStatus& all, const node::NodeStatus& one) {
+void merge(node::NodeStatus& all, const WatchedProcess& process) {
+  const node::NodeStatus& one = process.status;
   if (one.map_version < all.map_version)
     std::tie(all.map_version, all.map_root) = std::tie(one.map_version, one.map_root);
   if (one.advice_tag != all.advice_tag) all.advice_tag = 0;
@@ -41,6 +77,7 @@ void merge(node::NodeStatus& all, const node::NodeStatus& one) {
   all.stores_nothing = all.stores_nothing && one.stores_nothing;
   if (all.problem.empty() && !one.problem.empty())
     all.problem = fmt::format("member {}: {}", one.group.member, one.problem);
+  if (process.is_cut_off) return;
   const auto append = [](auto& to, const auto& from) { to.insert(to.end(), from.begin(), from.end()); };
   append(all.links, one.links);
   append(all.inboxes, one.inboxes);
@@ -49,10 +86,15 @@ void merge(node::NodeStatus& all, const node::NodeStatus& one) {
 }
 
 node::NodeStatus merged(const std::map<uint32_t, WatchedProcess>& members, uint32_t latest, Instant now) {
+  if (members.at(latest).is_cut_off) {
+    latest = std::ranges::max_element(members, {}, [](const auto& member) {
+               return std::pair(!member.second.is_cut_off, member.second.heard);
+             })->first;
+  }
   node::NodeStatus all = members.at(latest).status;
   if (latest != 0 && !all.problem.empty()) all.problem = fmt::format("member {}: {}", latest, all.problem);
   for (const auto& [member, process] : members) {
-    if (member != latest && now - process.heard < StatusBoard::kSilentAfter) merge(all, process.status);
+    if (member != latest && now - process.heard < StatusBoard::kSilentAfter) merge(all, process);
   }
   std::ranges::stable_sort(all.inboxes, {}, &node::InboxStatus::from);
   all.inboxes.erase(std::unique(all.inboxes.begin(), all.inboxes.end(),
@@ -79,7 +121,7 @@ MemberState WatchedNode::state_of(uint32_t member, Instant now) const {
   MemberState state = MemberState::kUnknown;
   for (const auto& [witness, process] : members) {
     if (!is_fresh(process, now)) continue;
-    if (witness == member) return MemberState::kUp;
+    if (witness == member) return process.is_cut_off ? MemberState::kDown : MemberState::kUp;
     const std::vector<uint32_t>& answering = process.status.group.answering_members;
     if (answering.empty() || state == MemberState::kSilent) continue;
     state = std::ranges::count(answering, member) > 0 ? MemberState::kSilent : MemberState::kDown;
@@ -131,6 +173,7 @@ void StatusBoard::take(NodeId node, bool is_relay, node::NodeStatus status, Inst
   const bool restarted = !is_first && (status.uptime < process.status.uptime || now - status.uptime > process.heard);
   const bool from_its_start = !is_first || now - status.uptime >= started_;
   if (restarted) process.totals.clear();
+  const Duration counted_for = is_first || restarted ? Duration() : status.uptime - process.status.uptime;
 
   std::set<NodeId> receivers;
   for (node::SessionStatus& session : std::exchange(status.sessions, {})) {
@@ -152,7 +195,7 @@ void StatusBoard::take(NodeId node, bool is_relay, node::NodeStatus status, Inst
     } else {
       const bool is_new_here = restarted || !process.receivers.contains(to);
       before->second.follow(std::move(session), from_its_start ? earlier : totals, now, is_new_here,
-                            stores_nothing(node, to, now), prices(to));
+                            stores_nothing(node, to, now), prices(to), counted_for);
     }
   }
   // What a member no longer reports has gone to another, and stays in sight until that one speaks.
@@ -174,7 +217,10 @@ void StatusBoard::take(NodeId node, bool is_relay, node::NodeStatus status, Inst
   std::erase_if(watched.members, [&](const auto& other) { return (other.first == 0) != (member == 0); });
   watched.heard = now;
   watched.is_relay = is_relay;
+  note_cut_off_members(node, watched, now);
   node::NodeStatus together = merged(watched.members, member, now);
+  watched.unserved_since =
+      together.group.unserved_shards > 0 ? std::optional(watched.unserved_since.value_or(now)) : std::nullopt;
   note_lost_links(watched, together.links, now);
   watched.status = std::move(together);
 }

@@ -14,13 +14,15 @@ struct WatchedProcess {
   std::set<NodeId> receivers;
   /// By receiver, also for the sessions that this run no longer reports.
   std::map<NodeId, SessionTotals> totals;
+  /// Its group serves on without it. What it finds failing then says nothing of its bank.
+  bool is_cut_off = false;
 };
 
 enum class MemberState : uint8_t {
   kUp,
   kUnknown,  ///< It does not report, and no other member says whether it runs.
   kSilent,   ///< It does not report, but answers another member.
-  kDown,
+  kDown,     ///< Or it reports, and is cut off.
 };
 inline constexpr std::array<std::string_view, 4> kMemberStateNames{"up", "unknown", "silent", "down"};
 
@@ -31,6 +33,8 @@ struct WatchedNode {
   /// What the members that report say together, without the sessions.
   node::NodeStatus status;
   std::map<NodeId, WatchedSession> sessions;  ///< By receiver, from whichever member last reported each.
+  /// Since when every report has said that its group leaves some shard unserved.
+  std::optional<Instant> unserved_since;
   /// The neighbours that it reached and now does not, with when it first said so.
   std::map<NodeId, Instant> lost;
   struct Failure {

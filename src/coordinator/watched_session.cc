@@ -46,14 +46,14 @@ WatchedSession::WatchedSession(node::SessionStatus status, Instant now, bool fro
 }
 
 void WatchedSession::follow(node::SessionStatus status, const SessionTotals& earlier, Instant now, bool restarted,
-                            bool stores_nothing, const Prices& prices) {
+                            bool stores_nothing, const Prices& prices, Duration counted_for) {
   // A total may start again with its session's return to the map, or to a member.
   const auto growth = [](auto before, auto after) {
     return static_cast<double>(after < before ? after : after - before);
   };
   const node::Backlog& was = status_.backlog;
   const node::Backlog& is = status.backlog;
-  const double seconds = to_seconds(std::max<Duration>(now - heard_, 1ms));
+  const double seconds = to_seconds(std::max<Duration>({now - heard_, counted_for, 1ms}));
   const double delivered = growth(earlier.delivered_bytes, status.delivered_bytes);
   const double acknowledged = growth(earlier.acknowledged_bytes, is.acknowledged_bytes);
 
@@ -68,7 +68,8 @@ void WatchedSession::follow(node::SessionStatus status, const SessionTotals& ear
   packed_in_flight_ += growth(earlier.packed_bytes, is.packed_bytes);
   saved_in_flight_ += growth(earlier.saved_bytes, is.saved_bytes);
   const double unpacked = unpack(delivered);
-  spend(delivered / 1e9, (unpacked - delivered) / 1e9, growth(earlier.dollars, status.dollars), seconds, prices);
+  spend(delivered / 1e9, (unpacked - delivered) / 1e9, growth(earlier.dollars, status.dollars),
+        to_seconds(now - heard_), prices);
   const double moved = count_progress(stores_nothing ? 0 : unpacked, acknowledged);
   bytes_per_second_ = std::lerp(moved / seconds, bytes_per_second_, std::exp(-seconds / kRateMemorySeconds));
   // Only between two reports of a backlog was the session surely busy throughout.
@@ -171,10 +172,12 @@ void WatchedSession::spend(double gb, double saved_gb, double dollars, double se
   settle(gb_with_no_three_copies_, costs_.three_copies, prices.three_copies);
 }
 
+bool WatchedSession::has_a_pace() const { return busy_seconds_ >= kLeastBusySeconds && busy_bytes_ > 0; }
+
 std::optional<double> WatchedSession::seconds_to_drain(double guess_bytes_per_second) const {
   // The guess is of the stream, and the backlog is likely to shrink as its start did.
   const double guess = guess_bytes_per_second * (packed_in_flight_ > 0 ? 1 + saved_in_flight_ / packed_in_flight_ : 1);
-  const double pace = busy_seconds_ >= kLeastBusySeconds && busy_bytes_ > 0 ? busy_bytes_ / busy_seconds_ : guess;
+  const double pace = has_a_pace() ? busy_bytes_ / busy_seconds_ : guess;
   if (pace <= 0) return std::nullopt;
   return std::max(static_cast<double>(status_.backlog.pending_bytes) - ahead_of_receipts_, 0.0) / pace;
 }

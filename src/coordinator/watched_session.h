@@ -50,8 +50,9 @@ class WatchedSession {
 
   /// `earlier` are the totals that the same process last gave, since each member of a group has its own.
   /// While the other bank `stores_nothing`, what its gateway takes into memory is no progress.
+  /// `counted_for` is the time between the two totals by that process's clock, since reports may arrive in a bunch.
   void follow(node::SessionStatus status, const SessionTotals& earlier, Instant now, bool restarted,
-              bool stores_nothing, const Prices& prices);
+              bool stores_nothing, const Prices& prices, Duration counted_for = {});
 
   [[nodiscard]] const node::SessionStatus& status() const { return status_; }
   [[nodiscard]] Instant heard() const { return heard_; }
@@ -69,6 +70,8 @@ class WatchedSession {
   void doubt_ages(Instant earliest);
   [[nodiscard]] ChannelAges ages(Instant last_deadline) const;
   [[nodiscard]] double bytes_per_second() const { return bytes_per_second_; }
+  /// Whether its pace with this backlog has been measured.
+  [[nodiscard]] bool has_a_pace() const;
   /// At its pace while it had a backlog, or at `guess` until that is measured. Nothing if it has no pace.
   [[nodiscard]] std::optional<double> seconds_to_drain(double guess_bytes_per_second) const;
   /// Bytes keep the prices that they had when they moved. `prices` is for those that had none yet.

@@ -130,6 +130,24 @@ TEST_F(EpisodesTest, TheLinksOfARegionThatIsCutOffTakeNoRowAndNoWaitFromIt) {
                                       HasSubstr("|region rome: 3 of 3 relays down|Waited: a (1 session, 14 s)")));
 }
 
+TEST_F(EpisodesTest, OutagesThatOverlapEachShowTheWaitsOfTheirOwnTime) {
+  relays({"oak-rome"}, "down");
+  pass(20);
+  relays({"elm-oslo"}, "down");
+  sessions("a", "b", true);
+  pass(30);
+  relays({"fir-lima"}, "down");
+  pass(10);
+  relays({"oak-rome"}, "up");
+  pass(10);
+  relays({"elm-oslo", "fir-lima"}, "up");
+  sessions("a", "b", false);
+  EXPECT_THAT(episodes(), ElementsAre(HasSubstr("down: oak-rome|Waited: a (1 session, 40 s)"),
+                                      HasSubstr("down: elm-oslo|Waited: a (1 session, 50 s)"),
+                                      HasSubstr("down: fir-lima|Waited: a (1 session, 20 s)")));
+  EXPECT_THAT(episodes(), Each(HasSubstr("count some of the same dollars")));
+}
+
 TEST_F(EpisodesTest, AWaitWithNoFailureIsShownAndTornLinesSpoilNoOther) {
   pass(2);
   lines += "\n[2,\"relay\",\"oak-ro\n{}\n[2,\"sessions\"]\n[-1,\"start\",1]\n" + std::string(9, '\0');
@@ -268,6 +286,7 @@ struct HistoryLogTest : ::testing::Test, testing::EnrolledNetwork {
                                 .links = {{kOak, reaches_oak}, {kElm, true}, {kFir, true}},
                                 .group = group,
                                 .sessions = {{.backlog = {.to = peer}}}};
+        if (group.unserved_shards > 0) status.sessions.clear();
         if (bank == kEast) status.health.failing_links = east_finds;
         board.take(bank, false, status, time.now(), [](NodeId) { return Prices(); });
       }
@@ -320,6 +339,28 @@ TEST_F(HistoryLogTest, ARestartIsAGapAndWhatItCutShortHasNoKnownEnd) {
   run(4s);
   EXPECT_THAT(episodes_since(began),
               ElementsAre(HasSubstr("09:00:00|over 8 s|down: oak-1"), HasSubstr("09:00:08|2 s|gap")));
+}
+
+TEST_F(HistoryLogTest, AHandoverIsNoWaitButAShardThatStaysUnservedIs) {
+  group = {.member = 1, .listed_members = {1, 2}, .answering_members = {1, 2}};
+  for (const Duration unserved : {2s, 2s, 10s}) {
+    EXPECT_THAT(episodes_since(began), IsEmpty());
+    run(4s);
+    group.unserved_shards = 1;
+    run(unserved);
+    group.unserved_shards = 0;
+    run(4s);
+  }
+  EXPECT_THAT(episodes_since(began), ElementsAre(HasSubstr("Waited: east")));
+}
+
+TEST_F(HistoryLogTest, APauseOfTheCoordinatorIsOnlyAGap) {
+  run(4s);
+  time.run_for(16s);
+  log->note(survey(current, nullptr, board, time.now(), {}));
+  time.run_for(2s);
+  run(6s);
+  EXPECT_THAT(episodes_since(began), ElementsAre(HasSubstr("gap")));
 }
 
 TEST_F(HistoryLogTest, ADeadMemberIsNamedThoughItsGroupServesOn) {

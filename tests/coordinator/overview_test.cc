@@ -111,6 +111,27 @@ TEST_F(OverviewTest, ComparesTheBacklogsPaceWithTheDeadline) {
   EXPECT_EQ(look(290s).outlook, Outlook::kLate);
 }
 
+TEST_F(OverviewTest, OnlyAMeasuredPaceMakesTheCloseLate) {
+  run(2s);
+  session.backlog = {kWest, 1, 150'000'000};
+  run(2s, 1'000'000);
+  EXPECT_EQ(look(60s).outlook, Outlook::kUnknown);
+  run(2s, 1'000'000);
+  EXPECT_EQ(look(60s).outlook, Outlook::kLate);
+}
+
+TEST_F(OverviewTest, ReportsThatArriveInABunchDoNotRaiseTheRate) {
+  session.backlog = {kWest, 1, 900'000'000};
+  run(20s, 1'000'000);
+  const Duration uptime = now - east_started;
+  now += 16s;
+  for (const auto& [later, bytes] : {std::pair(2s, 2'000'000), std::pair(16s, 14'000'000)}) {
+    session.delivered_bytes += bytes;
+    board.take(kEast, false, {.uptime = uptime + later, .sessions = {session}}, now, [](NodeId) { return Prices(); });
+  }
+  EXPECT_NEAR(look().bytes_per_second, 1'000'000, 100'000);
+}
+
 TEST_F(OverviewTest, APaceUnderTheReservedRateIsBelieved) {
   run(2s);
   session.backlog = {kWest, 1, 10'400'000};
@@ -747,6 +768,28 @@ TEST_F(OverviewTest, OnlyADeadMemberLeavesItsBankWithNoSpare) {
   for (const char* fact : {"member 1 is down", "no spare"}) EXPECT_THAT(overview_json(look(), {}), HasSubstr(fact));
   for (const char* fact : {R"("member":1,"state":"down")", R"("has_spare":false)"})
     EXPECT_THAT(nodes_json(look()), HasSubstr(fact));
+}
+
+TEST_F(OverviewTest, AMemberThatIsCutOffIsDownAndBlamesNoneOfItsBanksLinks) {
+  links = {{kOak, true}, {kElm, true}, {kFir, true}};
+  for (const node::LinkStatus& link : links)
+    health.failing_links.push_back({kEast, link.neighbour, LinkFault::kSilent});
+  const node::GroupStatus alone{1, {1, 2, 3}, 24, 0, {1}, 1};
+  const node::GroupStatus without_relays{1, {1, 2, 3}, 0, 0, {1, 2, 3}, 3};
+  const auto member_is = [&](const node::GroupStatus& own, const std::vector<uint32_t>& answering) {
+    now += 2s;
+    report(kEast, {.links = links, .group = {2, {1, 2, 3}, 0, 0, answering, 2}, .sessions = {session}});
+    report(kEast, {.links = links, .group = own, .health = health});
+    return board.last_heard(kEast)->state_of(1, now);
+  };
+  EXPECT_EQ(member_is(alone, {2, 3}), MemberState::kDown);
+  EXPECT_THAT(look().health.failing_links, IsEmpty());
+  EXPECT_THAT(nodes_json(look()), HasSubstr(R"("unserved_shards":0)"));
+  EXPECT_EQ(member_is(without_relays, {1, 2, 3}), MemberState::kDown);
+  EXPECT_THAT(look().health.failing_links, IsEmpty());
+  session.state = SessionState::kDegraded;
+  EXPECT_EQ(member_is(without_relays, {1, 2, 3}), MemberState::kUp) << "the relays may have failed for all";
+  EXPECT_EQ(look().health.failing_links.size(), 3);
 }
 
 TEST_F(OverviewTest, AMemberThatOwnsASessionAgainAddsOnlyWhatIsNew) {

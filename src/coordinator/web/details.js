@@ -6,6 +6,7 @@ import {
 } from './parts.js';
 
 const MOST_LISTED_NODES = 200;
+const MOST_NAMES_IN_A_ROW = 3;
 const HOLDS = {
   peer: 'the other gateway, which does not answer', cut: 'too few working routes', receiver: 'the other bank\'s store',
   pace: 'its links\' rates', window: 'late answers', gateway: 'its gateway\'s other sessions',
@@ -17,7 +18,7 @@ const factList = (facts) =>
 function margin(plan) {
   if (!('delivers' in plan)) return 'not known';
   if (plan.lacks_a_gateway) return 'nothing: one of its gateways is down';
-  return plan.delivers ? `${plan.survives} more` : 'nothing: this plan does not deliver';
+  return plan.delivers ? `${plan.survives} more, for the batches that it has accepted` : 'nothing: this plan does not deliver';
 }
 
 function sessionFacts(session) {
@@ -27,7 +28,7 @@ function sessionFacts(session) {
     ['Why', session.why],
     ['Must survive', 'unit' in session && count(session.z, `bad ${session.unit}`)],
     ['Survives now', plan && margin(plan)],
-    ['Slack', session.spare_failures >= 0 && `${count(session.spare_failures, `more ${session.unit}`)} may fail before it is refused`],
+    ['Slack', session.spare_failures >= 0 && `${count(session.spare_failures, `more ${session.unit}`)} may fail before new batches are refused`],
     ['Failed', plan?.failed.join(', ')],
     [session.current ? 'Plan' : 'Plan, as advised', plan ? `${plan.kind}, ${count(plan.links, 'link')}${session.standing_by ? ', standing by' : ''}` : 'none'],
     ['Thinnest cut', plan?.thinnest_cut.length > 0 && !plan.lacks_a_gateway &&
@@ -38,7 +39,7 @@ function sessionFacts(session) {
     [session.current ? 'Waiting' : 'Waiting, as last reported', 'pending_bytes' in session && size(session.pending_bytes)],
     ['Held back by', session.current && HOLDS[session.held_by]],
     ['Generations resent', 'resent_generations' in session && whole(session.resent_generations)],
-    ['Billed, last ten minutes', 'billed_over_optimum' in session &&
+    ['Billed without packet headers, last ten minutes', 'billed_over_optimum' in session &&
         `${perGb(session.billed_per_gb)}, ${session.billed_over_optimum.toFixed(2)} × the optimum of that time`],
     ['Compression, last ten minutes', 'times_smaller' in session && `${session.times_smaller.toFixed(1)} times smaller`],
     ['This plan in full, now', plan && perGb(plan.per_gb)],
@@ -151,6 +152,16 @@ export function showBill(bill) {
   ]));
 }
 
+/** All that the row's own words only count. */
+function episodeInFull({kind, nodes = [], waited = []}) {
+  const list = (title, items) => keyed(title, make('details', make('summary', `All ${whole(items.length)} ${title}`), make('p.faint', items.join(', '))));
+  return [
+    (nodes.length > MOST_NAMES_IN_A_ROW || ['carrier', 'region'].includes(kind)) && list('that failed', nodes),
+    waited.length > MOST_NAMES_IN_A_ROW &&
+        list('that waited', waited.map(({bank, sessions, seconds}) => `${bank} (${count(sessions, 'session')}, ${duration(seconds)})`)),
+  ];
+}
+
 /** The bars span the time from the first record, so that a short history is not lost in a day's width. */
 export function showTimeline(past) {
   show('timeline', past, () => {
@@ -166,7 +177,7 @@ export function showTimeline(past) {
       return keyed(`${episode.start} ${episode.what}`, make('div.episode',
           make('p', make('span.faint', `${episode.start.slice(5, 19).replace('T', ' ')} `), episode.what,
               episode.kind !== 'map' && make('span.faint', ` · ${episode.length}`)),
-          make('div.track', bar), episode.effect && make('p.faint', episode.effect)));
+          make('div.track', bar), episode.effect && make('p.faint', episode.effect), episodeInFull(episode)));
     });
     return [...rows.reverse(), rows.length === 0 && make('p.faint', 'Nothing failed.'),
       past.earlier_episodes > 0 && make('p.faint', `and ${whole(past.earlier_episodes)} earlier`)];

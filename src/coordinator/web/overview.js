@@ -58,6 +58,7 @@ function costAnswer(costs) {
   return [
     make(overOptimum > 1.15 ? 'p.headline.warn' : 'p.headline', `${overOptimum.toFixed(2)} × optimum`),
     make('div.bars', bars),
+    make('p.faint', 'Without packet headers, which the bill adds'),
     costs.three_copies > 0 && make('p.faint', `${whole(100 * costs.billed / costs.three_copies)}% of three copies`),
     costs.saved_gb > costs.gb / 100 && make('p.faint', `Before that, compression saved ${whole(100 * costs.saved_gb / (costs.gb + costs.saved_gb))}%`),
     partial,
@@ -81,8 +82,6 @@ function protectionAnswer({total, slowed, states, uncollected, atRisk}) {
 function blameAnswer({suspects, accused, failingLinks, relays, nodes}) {
   const inUse = relays.filter((relay) => relay.in_use).length;
   const [down, unknown] = ['down', 'unknown'].map((state) => relays.filter((relay) => relay.state === state).map(({name}) => name));
-  // A relay that is down is also accused, which adds nothing.
-  [suspects, accused] = [suspects, accused].map((list) => list.filter((name) => !down.includes(name)));
   const carriers = [...new Set(relays.map(({carrier}) => carrier))].filter((carrier) => {
     const own = relays.filter((relay) => relay.carrier === carrier);
     return carrier && own.length > 1 && own.every(({state}) => state === 'down');
@@ -164,7 +163,8 @@ function suspectList({suspects, unconfirmed}) {
 
 function historyList(recent) {
   if (recent.length === 0) return make('p.faint', 'None.');
-  return recent.sort((a, b) => b.last.localeCompare(a.last)).map((past) =>
+  const forged = (past) => past.faults.includes('corrupt');
+  return recent.sort((a, b) => forged(b) - forged(a) || b.last.localeCompare(a.last)).map((past) =>
     keyed(past.relay, make('p', nodeLink(past.relay), make('span.faint', `${past.carrier && ` of ${past.carrier}`}, ${historyWords(past)}`))));
 }
 
@@ -253,15 +253,17 @@ export function showOverview(view) {
   show('cost', view.costs, costAnswer);
   show('protection', {total: sessions.total, slowed: sessions.slowed, states: sessions.states, atRisk: sessions.at_risk,
     uncollected: view.close.uncollected_batches}, protectionAnswer);
-  const [suspects, accused] = [view.suspects, view.unconfirmed_suspects].map((list) => list.map(({relay}) => relay));
-  show('blame', {suspects, accused, failingLinks: view.failing_links, relays, nodes}, blameAnswer);
+  // A relay that is down is also accused, which adds nothing.
+  const [suspects, unconfirmed] = [view.suspects, view.unconfirmed_suspects].map((list) => list.filter(({relay}) => !nodes.down.includes(relay)));
+  const names = (list) => list.map(({relay}) => relay);
+  show('blame', {suspects: names(suspects), accused: names(unconfirmed), failingLinks: view.links.failing_total, relays, nodes}, blameAnswer);
   show('unprotected', {sessions: sessions.unprotected, all: sessions.total - sessions.states[0].sessions}, unprotectedList);
   byId('at-risk').parentNode.hidden = !sessions.at_risk?.length;
   show('at-risk', sessions.at_risk ?? [], (rows) => rows.map(({bank, sessions: number}) =>
     keyed(bank, make('p', nodeLink(bank), make('span.faint', ` ${count(number, 'session')}`)))));
   byId('closing').parentNode.hidden = sessions.closing.length === 0;
   show('closing', sessions.closing, (closing) => sessionTable(closing, remains));
-  show('suspects', {suspects: view.suspects, unconfirmed: view.unconfirmed_suspects}, suspectList);
+  show('suspects', {suspects, unconfirmed}, suspectList);
   show('history', view.recent_suspects, historyList);
   show('links', view.links, linkList);
   show('busiest', sessions.busiest, busiestList);
