@@ -108,3 +108,13 @@ The gateways took 5.5 cores in that run, against 1.7 in `outages` at the same ra
 ## What failed
 
 A thread for each core was started for each relay tried. On a busy machine the test of 200 waves took 6 to 11 s, and takes 0.5 s now that small batches stay on one thread.
+
+## What a no costs
+
+Once `refused` was told from `unprotected` by the gateway's own search, most of a wave's time went on describing each no, which only an empty wave prints. Now only an empty wave does that, and a proof that fails ends the others.
+CPU seconds for a wave of 60 on `close`, from `may_stop_bench`, in single runs on a busy machine:
+
+| Dark | Before | After | The last, empty wave |
+|---|---|---|---|
+| One carrier | 2.8 and 3.3 for the first two | 0.06 to 0.5 | 8 |
+| Two carriers | 1.7, 11, 21 and 30 for the first four | 0.4 to 1.5 | 39, for 31 relays |

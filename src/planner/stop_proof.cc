@@ -17,37 +17,47 @@ void set_closed(Conditions& conditions, Place place, bool is_closed) {
   }
 }
 
-/// By each node that the sender's tests still reach, the node before it on one way there.
-using Reach = std::map<NodeId, NodeId>;
+/// By node: if a search got there, the node before it.
+using Reach = std::vector<std::optional<NodeId>>;
 
-Reach reach_of(const PricedGraph& graph, NodeId sender, const Conditions& closed) {
-  Reach reach{{sender, sender}};
-  std::vector queue{sender};
+/// Through relays only.
+Reach search(const PricedGraph& graph, std::vector<NodeId> queue, const auto& may_cross) {
+  Reach reach(graph.network().nodes().size());
+  for (const NodeId start : queue) reach[index(start)] = start;
   for (size_t searched = 0; searched < queue.size(); ++searched) {
     for (const uint32_t place : graph.arcs_from(queue[searched])) {
       const Arc& arc = graph.arcs()[place];
-      if (graph.network().is_relay(arc.to) && !closed.closed_relays.contains(arc.to) &&
-          !closed.closed_links.contains(arc.link) && reach.emplace(arc.to, arc.from).second)
-        queue.push_back(arc.to);
+      if (reach[index(arc.to)] || !graph.network().is_relay(arc.to) || !may_cross(arc)) continue;
+      reach[index(arc.to)] = arc.from;
+      queue.push_back(arc.to);
     }
   }
   return reach;
 }
 
-Conditions failing_within(const network::Network& network, const Reach& reach, const Conditions& failures) {
-  Conditions seen{.closed_links = failures.closed_links};
-  for (const NodeId relay : failures.closed_relays)
-    seen.closed_links.insert(network.links_to(relay).begin(), network.links_to(relay).end());
-  std::erase_if(seen.closed_links, [&](LinkId link) { return !reach.contains(network.link(link).from); });
-  return seen;
+Reach reach_of_tests(const PricedGraph& graph, NodeId sender, const Conditions& closed) {
+  return search(graph, {sender}, [&](const Arc& arc) {
+    return !closed.closed_relays.contains(arc.to) && !closed.closed_links.contains(arc.link);
+  });
+}
+
+/// The links that have failed or lead to a relay that has, from the nodes that `counts` picks.
+Conditions failing_links_from(const network::Network& network, const Conditions& failures, const auto& counts) {
+  Conditions links;
+  const auto add = [&](LinkId link) {
+    if (counts(index(network.link(link).from))) links.closed_links.insert(link);
+  };
+  std::ranges::for_each(failures.closed_links, add);
+  for (const NodeId relay : failures.closed_relays) std::ranges::for_each(network.links_to(relay), add);
+  return links;
 }
 
 /// A case takes the failures in `real_` for real, and leaves open whether the others in `possible_` are. It holds if
 /// the worst that may be left after the stop is no less than the best there may be before it. Otherwise it splits in
 /// two, on a failure that lies on the best routes.
 ///
-/// A failure counts for "before" only on the links that the gateway can still test after the stop. For a route that
-/// fails behind a stopped relay, the gateway would blame that relay, as one more failure.
+/// While z failures may explain what is lost, the session still takes batches, and a stop must not hide one of them.
+/// The gateway would blame the stopped relay for the route that fails behind it, as one more failure.
 class Prover {
  public:
   Prover(const PricedGraph& graph, const network::Session& session, const Conditions& failures,
@@ -60,16 +70,10 @@ class Prover {
     worst.closed_relays.insert(stopped_.begin(), stopped_.end());
     const Connectivity after = connectivity(graph_, session_, worst, session_.z + 1);
     if (after.units > session_.z) return rely_on(after.routes);
-    const Reach reach = reach_of(graph_, session_.from, worst);
-    const Conditions seen = failing_within(graph_.network(), reach, real_);
-    const Connectivity before = best_case(seen, after.units + 1);
-    if (after.units >= before.units) {
-      for (const LinkId link : seen.closed_links) {
-        for (NodeId hop = graph_.network().link(link).from; hop != session_.from; hop = reach.at(hop))
-          relied_on.insert(hop);
-      }
-      return rely_on(after.routes);
-    }
+    Connectivity before = best_case(real_, after.units + 1);
+    if (after.units >= before.units && before.units + session_.z >= on_the_map())
+      before = best_case(still_in_sight(worst), after.units + 1);
+    if (after.units >= before.units) return rely_on(after.routes);
     const std::optional<Place> failure = first_failure_on(before.routes);
     if (!failure) return false;
     set_closed(real_, *failure, true);
@@ -87,6 +91,26 @@ class Prover {
   bool rely_on(std::span<const Route> routes) {
     for (const Route& route : routes) relied_on.insert(route.begin() + 1, route.end() - 1);
     return true;
+  }
+
+  size_t on_the_map() {
+    if (!on_the_map_) on_the_map_ = connectivity(graph_, session_, {}, 2 * size_t{session_.z} + 1).units;
+    return *on_the_map_;
+  }
+
+  /// The links of the real failures, but for those that lie behind the stop. It relies on the ways to the others.
+  Conditions still_in_sight(const Conditions& worst) {
+    const network::Network& network = graph_.network();
+    const Reach tested = reach_of_tests(graph_, session_.from, worst);
+    const Conditions met =
+        failing_links_from(network, possible_, [&](size_t node) { return tested[node].has_value(); });
+    for (const LinkId link : met.closed_links) {
+      for (NodeId hop = network.link(link).from; hop != session_.from; hop = tested[index(hop)].value_or(session_.from))
+        relied_on.insert(hop);
+    }
+    const Reach hidden =
+        search(graph_, {stopped_.begin(), stopped_.end()}, [&](const Arc& arc) { return !tested[index(arc.to)]; });
+    return failing_links_from(network, real_, [&](size_t node) { return !hidden[node]; });
   }
 
   /// On as few failures as it can, so that the cases are few.
@@ -117,13 +141,15 @@ class Prover {
   const std::set<NodeId>& stopped_;
   Conditions possible_;
   Conditions real_;
+  std::optional<size_t> on_the_map_;
   size_t cases_ = 0;
 };
 
 }  // namespace
 
 Conditions failing_links_in_reach(const PricedGraph& graph, NodeId sender, const Conditions& failures) {
-  return failing_within(graph.network(), reach_of(graph, sender, failures), failures);
+  const Reach tested = reach_of_tests(graph, sender, failures);
+  return failing_links_from(graph.network(), failures, [&](size_t node) { return tested[node].has_value(); });
 }
 
 std::optional<std::set<NodeId>> prove_harmless(const PricedGraph& graph, const network::Session& session,

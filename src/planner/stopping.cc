@@ -119,7 +119,24 @@ Harm::Kind StopPlanner::harm_to_routes(size_t session, size_t routes_left) const
   return refuses ? Harm::Kind::kRefused : Harm::Kind::kUnprotected;
 }
 
+std::vector<Harm> StopPlanner::describe(const std::set<size_t>& failed, const std::set<size_t>& unproved) const {
+  std::vector<Harm> harms;
+  for (const size_t at : failed) {
+    const size_t left = count(at, closed_for(at), network_.sessions()[at].z + 1).units;
+    const bool keeps_its_routes = left > carried_[at].session.z && !unproved.contains(at);
+    harms.push_back({keeps_its_routes ? Harm::Kind::kSlowed : harm_to_routes(at, left), at});
+  }
+  std::ranges::sort(harms, {}, [](const Harm& harm) { return std::pair(harm.kind, harm.session); });
+  return harms;
+}
+
 std::vector<Harm> StopPlanner::try_stop(std::span<const NodeId> relays) {
+  std::vector<Harm> harms;
+  stop(relays, &harms);
+  return harms;
+}
+
+bool StopPlanner::stop(std::span<const NodeId> relays, std::vector<Harm>* harms) {
   const std::set<NodeId> before = stopped_;
   stopped_.insert(relays.begin(), relays.end());
   std::vector<size_t> touched;
@@ -137,23 +154,21 @@ std::vector<Harm> StopPlanner::try_stop(std::span<const NodeId> relays) {
     if (!relied_on || std::ranges::none_of(relays, matters)) continue;
     std::optional<std::set<NodeId>> proof = prove(at);
     proof ? void(proofs[at] = std::move(*proof)) : void(unproved.insert(at));
+    if (harms == nullptr && !unproved.empty()) {
+      stopped_ = before;
+      return false;
+    }
   }
   std::set<size_t> failed = unproved;
   for (const size_t at : replan(touched)) failed.insert(at);
   if (failed.empty()) {
     for (auto& [at, proof] : proofs) carried_[at].relied_on = std::move(proof);
-    return {};
+    return true;
   }
-  std::vector<Harm> harms;
-  for (const size_t at : failed) {
-    const size_t left = count(at, closed_for(at), network_.sessions()[at].z + 1).units;
-    const bool keeps_its_routes = left > carried_[at].session.z && !unproved.contains(at);
-    harms.push_back({keeps_its_routes ? Harm::Kind::kSlowed : harm_to_routes(at, left), at});
-  }
+  if (harms != nullptr) *harms = describe(failed, unproved);
   stopped_ = before;
   for (size_t turn = 0; turn < touched.size(); ++turn) hold(touched[turn], std::move(loads[turn]));
-  std::ranges::sort(harms, {}, [](const Harm& harm) { return std::pair(harm.kind, harm.session); });
-  return harms;
+  return false;
 }
 
 // The usual reason for a no, at a fraction of the cost of planning. One session of each bank is asked.
@@ -177,9 +192,12 @@ StopPlanner::Wave StopPlanner::choose(std::vector<NodeId> candidates, size_t mos
   Wave wave;
   for (const NodeId relay : candidates) {
     if (wave.relays.size() == most) break;
-    if (!wave.relays.empty() && strands_a_bank(relay)) continue;
-    std::vector<Harm> harms = try_stop({&relay, 1});
-    harms.empty() ? wave.relays.push_back(relay) : void(wave.must_wait[relay] = std::move(harms));
+    if (!strands_a_bank(relay) && stop({&relay, 1}, nullptr)) wave.relays.push_back(relay);
+  }
+  // To say who would be harmed, and how, takes far longer than to find that some session would.
+  for (size_t at = 0; at < candidates.size() && wave.relays.empty(); ++at) {
+    std::vector<Harm> harms = try_stop({&candidates[at], 1});
+    harms.empty() ? wave.relays.push_back(candidates[at]) : void(wave.must_wait[candidates[at]] = std::move(harms));
   }
   if (!wave.relays.empty()) wave.must_wait.clear();
   return wave;

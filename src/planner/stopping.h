@@ -56,6 +56,9 @@ class StopPlanner {
   void settle_for_less(size_t session);
   [[nodiscard]] std::optional<std::set<NodeId>> prove(size_t session) const;
   [[nodiscard]] Harm::Kind harm_to_routes(size_t session, size_t routes_left) const;
+  [[nodiscard]] std::vector<Harm> describe(const std::set<size_t>& failed, const std::set<size_t>& unproved) const;
+  /// Whether they have stopped. If not, it says why in `harms`, unless that is null.
+  bool stop(std::span<const NodeId> relays, std::vector<Harm>* harms);
 
   const network::Network& network_;
   size_t threads_;

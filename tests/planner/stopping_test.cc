@@ -90,7 +90,7 @@ struct TroubledMap {
     return plain_max_flow(network, network.sessions()[session], closed);
   }
   /// Whether the stop costs the session a route that it needs, for some choice of which failures are real. A
-  /// failure that the stop hides from the sender takes no route away.
+  /// failure that the stop hides from the sender takes no route away, unless the session is refused in any case.
   [[nodiscard]] bool may_lose_a_route(size_t at, const std::vector<NodeId>& stopped) const {
     const Session& session = network.sessions()[at];
     const Conditions all = trouble.for_sender(session.from);
@@ -103,8 +103,11 @@ struct TroubledMap {
       // One that is down has stopped already.
       std::set<NodeId> running(stopped.begin(), stopped.end());
       std::erase_if(running, [&](NodeId relay) { return trouble.shared.closed_relays.contains(relay); });
-      const int needed = std::min(static_cast<int>(session.z) + 1,
-                                  plain_max_flow(network, session, met_by(network, session.from, real, running)));
+      const int z = static_cast<int>(session.z);
+      const int left = plain_max_flow(network, session, real);
+      const bool is_refused = left <= z && left + z < plain_max_flow(network, session, {});
+      const int needed = std::min(
+          z + 1, is_refused ? left : plain_max_flow(network, session, met_by(network, session.from, real, running)));
       real.closed_relays.merge(running);
       if (plain_max_flow(network, session, real) < needed) return true;
     }
