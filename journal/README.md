@@ -31,6 +31,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Every promise of 0.4.1, checked](promises-checked.md)
 - [Testing upgrades from the real release](upgrade-tests.md)
 - [Running every check quickly](ci-in-15-minutes.md)
+- [Running the checks on eight cores](ci-on-eight-cores.md)
 - [What removing the wrong answers cost](cost-of-0.5.0.md)
 - [What 0.6.0 gained and cost](cost-of-0.6.0.md)
 

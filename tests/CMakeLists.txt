@@ -13,6 +13,7 @@ target_link_libraries(test_support PUBLIC relaymesh_lab)
 
 # Under the sanitizers, the tests with the label `virtual` are for `scripts/test large`, and only that builds them.
 add_custom_target(large_tests)
+add_dependencies(large_tests relaymesh slow_disk unsynced)
 function(leave_to_large_tests)
   if(RELAYMESH_SANITIZE)
     set_target_properties(${ARGN} PROPERTIES EXCLUDE_FROM_ALL ON)
