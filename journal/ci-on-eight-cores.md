@@ -17,7 +17,7 @@ No test's limits, timing, workload or seed changed. All figures are from a share
 | The machines of the `install` tests index no manual pages | 76 s for `install_groups` to get part of the way | 37 s for all of it, beside fewer tests |
 | Tests on real time run beside the compilers, which are under `SCHED_IDLE` | The sum of the two | The longer of the two, or their processor time over the cores |
 | The sanitizers' tests on virtual time move to the step `large` | 6,000 CPU-s on the faster cores, and 41 of 222 objects | None |
-| So do the sanitizers' labs of the history checker | Over one core each, for 70 to 320 s | None |
+| So do the sanitizers' labs of the history checker | About a core each, for 70 to 320 s | None |
 
 Whatever moved still runs in the release build.
 
