@@ -1,7 +1,7 @@
 #include "gateway/settings.h"
 
 #include <cmath>
-#include <set>
+#include <map>
 
 #include "io/log.h"
 #include "network/network_files.h"
@@ -18,6 +18,9 @@ constexpr int64_t kMostWorkers = 24;
 // journal/workers-and-the-log.md has the measurements.
 constexpr double kMbpsForAWorker = 1500;
 constexpr double kPeersForAWorker = 64;
+/// A few small batches a second. A peer that declares less counts for that share of one, since each worker repeats the
+/// gateway's upkeep of the mesh's health, and peers that seldom send give it nothing else to do.
+constexpr double kMbpsOfAWholePeer = 0.1;
 /// With more, the control loop is the limit.
 constexpr size_t kMostDefaultWorkers = 6;
 /// A member's also has the copies, and routes every request.
@@ -79,15 +82,16 @@ protocol::EndpointOptions read_planning_options(node::SettingsFile& file) {
 }  // namespace
 
 size_t default_workers(const network::Network& network, NodeId self, size_t processors, bool is_member) {
-  std::set<NodeId> peers;
+  std::map<NodeId, double> peers;
   double mbps = 0;
   for (const network::Session& session : network.sessions()) {
     if (session.from != self && session.to != self) continue;
-    peers.insert(session.from == self ? session.to : session.from);
+    peers[session.from == self ? session.to : session.from] += session.mbps;
     mbps += session.mbps;
   }
-  const double needed =
-      std::max(std::round(mbps) / kMbpsForAWorker, static_cast<double>(peers.size()) / kPeersForAWorker);
+  double whole_peers = 0;
+  for (const auto& [peer, declared] : peers) whole_peers += std::min(declared / kMbpsOfAWholePeer, 1.0);
+  const double needed = std::max(std::round(mbps) / kMbpsForAWorker, std::round(whole_peers) / kPeersForAWorker);
   const size_t possible =
       std::min({is_member ? kMostDefaultWorkersOfAMember : kMostDefaultWorkers, processors / 2, peers.size()});
   return static_cast<size_t>(std::max(1.0, std::min(needed, static_cast<double>(possible))));

@@ -110,5 +110,10 @@ TEST(DefaultWorkers, FollowTheRateAndThePeersWithinHalfOfTheProcessors) {
   EXPECT_EQ(workers_of_hub(1000, 100, 32, true), 2);
 }
 
+TEST(DefaultWorkers, AreNotAddedForPeersThatSeldomSend) {
+  EXPECT_EQ(workers_of_hub(170, 3.4, 32), 1);
+  EXPECT_EQ(workers_of_hub(1000, 20, 32), 3);
+}
+
 }  // namespace
 }  // namespace relaymesh::gateway
