@@ -35,6 +35,7 @@ std::map<NodeId, Charge> charges(const network::Map& map, const LinkRecords& rec
     if (record.is_reported_by(false)) reporters[index(link.to)] = true;
   }
   std::map<NodeId, Charge> found;
+  std::vector<Charge*> by_node(reporters.size());
   for (const auto& [link, record] : records) {
     if (!counts(link, record)) continue;
     for (const bool sends : {true, false}) {
@@ -42,7 +43,8 @@ std::map<NodeId, Charge> charges(const network::Map& map, const LinkRecords& rec
       if (!map.network.is_relay(end) || (!record.fails_tests() && reporters[index(end)])) continue;
       // A relay that drains may have stopped, which says nothing of its neighbours.
       if (map.enrolment(other).draining && !record.is_proved_wrong()) continue;
-      Charge& charge = found[end];
+      if (by_node[index(end)] == nullptr) by_node[index(end)] = &found[end];
+      Charge& charge = *by_node[index(end)];
       charge.accusers.insert(other);
       if (!record.fails_tests() || (!sends && is_outage(record.fault()))) charge.unanswered.insert(other);
       charge.outputs += sends ? 1 : 0;
@@ -74,7 +76,8 @@ std::set<NodeId> credibly_accused(const std::map<NodeId, Charge>& charges, const
 
 Neighbours troubled_neighbours(const network::Map& map, const LinkRecords& records, const LinkFilter& counts) {
   Neighbours found;
-  for (auto& [relay, charge] : charges(map, records, counts)) found[relay] = std::move(charge.accusers);
+  for (auto& [relay, charge] : charges(map, records, counts))
+    found.emplace_hint(found.end(), relay, std::move(charge.accusers));
   return found;
 }
 
@@ -118,6 +121,12 @@ void Suspects::on_failure(const network::Map& map, const LinkRecords& records, u
 std::set<NodeId> Suspects::named(const network::Map& map, const LinkRecords& records, uint32_t z, Instant awake_since,
                                  bool is_congested, Instant now) const {
   const auto is_closed = [&](LinkEnds, const LinkRecord& record) { return record.state(now) == LinkState::kClosed; };
+  // Most failures are over sooner than any relay can be named, and this is asked for every report.
+  const auto is_old = [&](const auto& entry) {
+    return is_closed(entry.first, entry.second) && now >= entry.second.failing_since() + kNameAfter;
+  };
+  const auto is_long = [](const auto& entry) { return entry.second.last - entry.second.first >= kNameAfter; };
+  if (std::ranges::none_of(records, is_old) && std::ranges::none_of(implicated_, is_long)) return {};
   Neighbours behind = troubled_neighbours(map, records, [&](LinkEnds, const LinkRecord& record) {
     return record.has_been_late(now) || record.is_backed_up(now);
   });

@@ -170,8 +170,9 @@ void Health::answered(LinkEnds link, Instant sent, bool lagged_beyond) {
 }
 
 bool Health::is_behind(NodeId bank) const {
-  const size_t late = std::ranges::count_if(
-      links_into(records_, bank), [&](const auto& entry) { return entry.second.has_been_late(runtime_.now()); });
+  const size_t late = std::ranges::count_if(links_into(records_, bank), [now = runtime_.now()](const auto& entry) {
+    return entry.second.has_been_late(now);
+  });
   return 2 * late > keyring_.network().links_to(bank).size();
 }
 
@@ -225,8 +226,9 @@ Duration Health::lag(LinkEnds link) const {
 
 std::vector<LinkEnds> Health::lagging_links() const {
   std::vector<LinkEnds> links;
+  const Instant now = runtime_.now();
   for (const auto& [link, record] : records_) {
-    if (record.lag(runtime_.now()) > 0s) links.push_back(link);
+    if (record.lag(now) > 0s) links.push_back(link);
   }
   return links;
 }
@@ -235,14 +237,24 @@ Congestion::Lags Health::unexplained_lags(bool counts_banks) const {
   std::vector<std::pair<Duration, LinkEnds>> late;
   const Instant now = runtime_.now();
   for (const auto& [link, record] : records_) {
-    const Duration by = record.lag(now);
-    if (by > 0s && (counts_banks || !keyring_.is_site(link.to) || !is_behind(link.to))) late.emplace_back(by, link);
+    if (const Duration by = record.lag(now); by > 0s) late.emplace_back(by, link);
   }
+  std::optional<NodeId> to;
+  bool is_left_out = false;
+  std::erase_if(late, [&](const auto& entry) {
+    if (std::exchange(to, entry.second.to) != entry.second.to)
+      is_left_out = !counts_banks && keyring_.is_site(*to) && is_behind(*to);
+    return is_left_out;
+  });
   std::ranges::sort(late, std::greater());
+  // In an overload hundreds of links are late, and z relays explain only the first few.
   std::vector<LinkId> latest_first;
-  latest_first.reserve(late.size());
-  for (const auto& [by, link] : late) latest_first.push_back(*keyring_.network().find_link(link.from, link.to));
-  const size_t explained = planner::links_within_z(keyring_.network(), unit_of_, latest_first, most_bad_);
+  size_t explained = 0;
+  while (explained == latest_first.size() && explained < late.size()) {
+    for (const auto& [by, link] : std::span(late).first(std::min(2 * explained + 8, late.size())).subspan(explained))
+      latest_first.push_back(*keyring_.network().find_link(link.from, link.to));
+    explained = planner::links_within_z(keyring_.network(), unit_of_, latest_first, most_bad_);
+  }
   if (explained == late.size()) return {};
   const Duration most = late[explained].first;
   // Either end of a link can make it late, so only links that share no relay need a culprit each.
@@ -345,8 +357,9 @@ bool Health::wants_answer_from(NodeId bank) const {
 
 std::vector<NodeId> Health::banks_to_hear_from() const {
   std::vector<NodeId> banks;
+  const Instant now = runtime_.now();
   for (const auto& [link, record] : records_) {
-    if (keyring_.is_site(link.to) && record.state(runtime_.now()) == LinkState::kSuspect) banks.push_back(link.to);
+    if (keyring_.is_site(link.to) && record.state(now) == LinkState::kSuspect) banks.push_back(link.to);
   }
   return banks;
 }
@@ -362,7 +375,8 @@ Findings Health::breaks(Instant answered_since) const {
 
 Findings Health::tested() const {
   Findings findings = breaks();
-  std::erase_if(findings, [&](auto& entry) { return find(entry.first)->state(runtime_.now()) != LinkState::kClosed; });
+  const Instant now = runtime_.now();
+  std::erase_if(findings, [&](auto& entry) { return find(entry.first)->state(now) != LinkState::kClosed; });
   return findings;
 }
 
@@ -416,14 +430,18 @@ const Health::Digest& Health::digest() const {
     // An attacker on the move leaves one more than z.
     if (guess.failures > most_bad_ + 1) fallen.insert(guess.relays.begin(), guess.relays.end());
   }
+  std::vector<bool> has_fallen(keyring_.network().nodes().size());
+  for (const NodeId relay : fallen) has_fallen[index(relay)] = true;
   // A link of a carrier or a region that has failed says nothing against its other end.
-  const LinkFilter weighs = [&](LinkEnds link, const LinkRecord& record) {
-    return record.state(now) >= LinkState::kClosed && !fallen.contains(link.from) && !fallen.contains(link.to);
+  const auto weighs = [&](LinkEnds link, const LinkRecord& record) {
+    return !has_fallen[index(link.from)] && !has_fallen[index(link.to)] && record.state(now) >= LinkState::kClosed;
   };
   const LinkFilter closes = [&](LinkEnds link, const LinkRecord& record) {
     return record.state(now) == LinkState::kClosed && weighs(link, record);
   };
-  Neighbours troubles = troubled_neighbours(*keyring_.map(), records_, weighs);
+  std::vector<size_t> troubles(has_fallen.size());
+  for (const auto& [relay, others] : troubled_neighbours(*keyring_.map(), records_, weighs))
+    troubles[index(relay)] = others.size();
   planner::Conditions conditions{culprits(*keyring_.map(), records_, closes, crossed_, most_bad_)};
   for (const auto& [link, record] : records_) {
     if (record.state(now) < LinkState::kClosed) continue;
@@ -434,7 +452,7 @@ const Health::Digest& Health::digest() const {
     if (!weighs(link, record)) continue;
     // The end that has more trouble elsewhere costs more too.
     for (const auto& [end, other] : {std::pair(link.from, link.to), std::pair(link.to, link.from)}) {
-      if (troubles[end].empty() || troubles[end].size() < troubles[other].size()) continue;
+      if (troubles[index(end)] == 0 || troubles[index(end)] < troubles[index(other)]) continue;
       double& surcharge = conditions.relay_surcharges[end];
       surcharge = record.is_grave(now) ? std::min(surcharge + kRelaySurcharge * record.strikes(), kMostRelaySurcharge)
                                        : std::max(surcharge, kMildRelaySurcharge);

@@ -37,16 +37,16 @@ std::vector<SharedFates::Guess> SharedFates::guesses(const LinkRecords& records,
   }
   for (std::vector<Guess> found;;) {
     std::vector<size_t> counts(groups_.size());
-    std::set<std::pair<size_t, NodeId>> counted;
+    std::vector<bool> counted(groups_of_.size() * groups_.size());
+    const auto place_of = [&](NodeId node, size_t group) { return index(node) * groups_.size() + group; };
     for (const auto& [link, since] : failures) {
       for (const NodeId end : {link.from, link.to}) {
         for (const size_t group : groups_of_[index(end)]) {
-          if (since <= last_crossed[group] || counted.contains({group, link.from}) ||
-              counted.contains({group, link.to}))
+          if (since <= last_crossed[group] || counted[place_of(link.from, group)] || counted[place_of(link.to, group)])
             continue;
           ++counts[group];
           for (const NodeId each : {link.from, link.to}) {
-            if (!groups_of_[index(each)].empty()) counted.emplace(group, each);
+            if (!groups_of_[index(each)].empty()) counted[place_of(each, group)] = true;
           }
         }
       }

@@ -1,5 +1,6 @@
 #include "protocol/blame/test_routes.h"
 
+#include "planner/route_flow.h"
 #include "protocol/detours.h"
 
 namespace relaymesh::protocol {
@@ -9,10 +10,18 @@ constexpr size_t kMostSpareRoutes = 8;
 /// Dollars a GB. It only scales how far tests go round doubtful links.
 constexpr double kTypicalCost = 0.05;
 
-planner::Route cheapest(const planner::PricedGraph& graph, NodeId from, NodeId to,
-                        const planner::Conditions& avoiding) {
-  auto routes = planner::disjoint_routes(graph, {.from = from, .to = to, .avoiding = &avoiding});
-  return routes.empty() ? planner::Route{} : std::move(routes.front());
+/// The cheapest route to the link's near end that does not cross its far one, nor any of the others that are given.
+planner::Route cheapest_to(const planner::PricedGraph& graph, NodeId self, LinkEnds link,
+                           const std::set<NodeId>& relays, const std::set<LinkId>& links,
+                           std::span<const LinkId> more_links = {}) {
+  if (self == link.from) return {self};
+  planner::RouteFlow flow(graph, self, link.from, {});
+  planner::steps_on_this_thread += relays.size() + links.size() + more_links.size();
+  flow.close(link.to);
+  for (const NodeId relay : relays) flow.close(relay);
+  for (const LinkId id : links) flow.close(id);
+  for (const LinkId id : more_links) flow.close(id);
+  return flow.grow_to(1) ? std::move(flow.stripes().front().route) : planner::Route{};
 }
 
 }  // namespace
@@ -39,20 +48,19 @@ std::optional<planner::Route> route_through(Outlook& outlook, NodeId self, NodeI
   const network::Policy policy = session != nullptr ? session->policy : network::Policy{};
   const planner::SessionGraph brief(outlook.brief(), policy);
   const planner::Conditions& known = outlook.health().conditions();
-  planner::Conditions avoiding{known.closed_relays, known.closed_links};
-  avoiding.closed_relays.erase(link.from);
-  avoiding.closed_relays.insert(link.to);
-  planner::Conditions prompt = avoiding;
-  for (const LinkEnds late : outlook.health().lagging_links())
-    prompt.closed_links.insert(*outlook.network().find_link(late.from, late.to));
-  planner::Route route = link.from == self ? planner::Route{self} : cheapest(*brief, self, link.from, prompt);
-  if (route.empty() && prompt != avoiding) route = cheapest(*brief, self, link.from, avoiding);
+  std::vector<LinkId> late;
+  for (const LinkEnds ends : outlook.health().lagging_links()) {
+    if (const LinkId id = *network.find_link(ends.from, ends.to); !known.closed_links.contains(id)) late.push_back(id);
+  }
+  planner::Route route = cheapest_to(*brief, self, link, known.closed_relays, known.closed_links, late);
+  if (route.empty() && !late.empty()) route = cheapest_to(*brief, self, link, known.closed_relays, known.closed_links);
   // Relays that were closed in error could otherwise each hide the links that would clear the other.
-  if (route.empty()) route = cheapest(*brief, self, link.from, {{link.to}, known.closed_links});
+  if (route.empty()) route = cheapest_to(*brief, self, link, {}, known.closed_links);
   // A link behind another that fails is still tried.
-  avoiding.closed_links.clear();
-  if (route.empty())
-    route = cheapest(*planner::SessionGraph(outlook.hopeful(kTypicalCost), policy), self, link.from, avoiding);
+  if (route.empty()) {
+    const planner::SessionGraph hopeful(outlook.hopeful(kTypicalCost), policy);
+    route = cheapest_to(*hopeful, self, link, known.closed_relays, {});
+  }
   if (route.empty() || route.size() >= wire::kMaxRouteNodes) return std::nullopt;
   route.push_back(link.to);
   return route;
@@ -63,6 +71,8 @@ planner::Route onward_to_a_peer(Outlook& outlook, NodeId peer, const planner::Ro
   const planner::PricedGraph& graph = outlook.whole();
   std::vector<std::optional<NodeId>> came_from(network.nodes().size());
   for (NodeId node : route) came_from[index(node)] = node;
+  const network::Session* session = network.find_session(route.front(), peer);
+  const bool has_policy = session != nullptr && !session->policy.empty();
   std::vector<NodeId> queue{route.back()};
   for (size_t next = 0; next < queue.size(); ++next) {
     const NodeId node = queue[next];
@@ -70,7 +80,7 @@ planner::Route onward_to_a_peer(Outlook& outlook, NodeId peer, const planner::Ro
       for (uint32_t place : graph.arcs_from(node)) {
         const NodeId to = graph.arcs()[place].to;
         if (came_from[index(to)] || (next == 0 && outlook.health().is_failing({node, to}))) continue;
-        if (!may_cross(network, route.front(), peer, std::array{to})) continue;
+        if (has_policy && !session->policy.allows(network.node(to))) continue;
         came_from[index(to)] = node;
         queue.push_back(to);
       }

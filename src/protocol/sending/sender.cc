@@ -506,7 +506,8 @@ void Sender::describe_cut(SessionReport& report) const {
   // The session keeps its reserved rate on a narrow link that it cannot avoid, and the surplus pays for that.
   for (const planner::PlanLink& link : report.plan.links) {
     const LinkRecord* record = session_.services.health.find({link.from, link.to});
-    if (record != nullptr && record->is_overflowing(context_.now())) report.cut_links.push_back({link.from, link.to});
+    if (record != nullptr && record->is_too_narrow() && record->is_overflowing(context_.now()))
+      report.cut_links.push_back({link.from, link.to});
   }
   if (report.cut_links.empty() && report.state != momentary_state()) report.cut_links = relapses_.links();
   report.cut_has_failed = book().falls_short() || !report.cut_links.empty();
