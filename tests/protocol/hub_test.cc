@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "adversary/bad_relay.h"
 #include "protocol/silence.h"
 #include "support/virtual_mesh.h"
 
@@ -80,6 +81,16 @@ class Hub : public ::testing::Test {
     Bank& bank = banks[id];
     bank.endpoint = protocol::Endpoint::create(node, node, bank, mesh.map(), mesh.credentials(id));
     node.start(*bank.endpoint);
+  }
+  /// Restarts the relay as one that can be told to misbehave.
+  adversary::BadRelay& corrupt(NodeId id) {
+    nodes_[id]->kill();
+    VirtualNode& node = *(nodes_[id] = &mesh.spawn(id));
+    auto relay = adversary::BadRelay::create(node, node, node, mesh.map(), mesh.credentials(id));
+    adversary::BadRelay& bad = *relay;
+    node.start(*relays_.emplace_back(std::move(relay)));
+    mesh.time.run_for(10s);
+    return bad;
   }
   void kill(NodeId id) { nodes_.extract(id).mapped()->kill(); }
 
@@ -170,6 +181,40 @@ TEST_F(Hub, TakesAFailureOnlyToTheSessionsThatItConcerns) {
   EXPECT_EQ(active.size(), (kPeers + 9) / 10);
   for (const SessionReport& session : hub().sessions())
     EXPECT_EQ(std::ranges::count(session.plan.links, relay_of(0, 0), &planner::PlanLink::to), 0);
+}
+
+/// A relay that one busy session and 29 idle ones cross drops all that it gets.
+class HubBesideADropper : public Hub {
+ protected:
+  void send_for(Duration time) {
+    for (Duration done{}; done < time; done += 100ms, mesh.time.run_for(100ms))
+      banks[kHub].streams[peer(0)].out->write(Buffer::copy_of(Bytes(3000)), 0);
+  }
+  size_t sessions_across_it() {
+    return std::ranges::count_if(hub().sessions(), [](const SessionReport& session) {
+      return std::ranges::count(session.plan.links, relay_of(0, 0), &planner::PlanLink::to) > 0;
+    });
+  }
+
+  adversary::BadRelay& dropper = corrupt(relay_of(0, 0));
+};
+
+TEST_F(HubBesideADropper, PlansAgainOnlyForTheBusySessionIfItSoonStops) {
+  ASSERT_EQ(sessions_across_it(), 30);
+  dropper.set_misbehaviour(adversary::Misbehaviour::kDrop);
+  send_for(3s);
+  ASSERT_GT(hub().health().failing_links.size(), 1) << "which closes the relay";
+  EXPECT_EQ(sessions_across_it(), 29);
+  dropper.set_misbehaviour(std::nullopt);
+  send_for(5s);
+  const auto is_unchanged = [](const SessionReport& session) { return session.plan_changes == 0; };
+  EXPECT_EQ(std::ranges::count_if(hub().sessions(), is_unchanged), kPeers - 1);
+}
+
+TEST_F(HubBesideADropper, TakesTheIdleSessionsOffItIfItGoesOn) {
+  dropper.set_misbehaviour(adversary::Misbehaviour::kDrop);
+  send_for(6s);
+  EXPECT_EQ(sessions_across_it(), 0) << "3 s after it was closed";
 }
 
 /// Two of its three uplinks are dead, and every session refuses batches.

@@ -20,7 +20,11 @@ Reviewer::Reviewer(Services& services, Lookout& lookout, const Senders& senders)
       lookout_(lookout),
       senders_(senders),
       busy_timer_(context_.runtime, [this] { take_in_health(); }),
-      idle_timer_(context_.runtime, [this] { review_due(false); }) {}
+      idle_timer_(context_.runtime, [this] { review_due(false); }),
+      leisure_timer_(context_.runtime, [this] {
+        due_.merge(std::exchange(at_leisure_, {}));
+        review_due(false);
+      }) {}
 
 void Reviewer::on_health_changed() {
   if (!busy_timer_.armed()) learned_ = context_.now();
@@ -32,6 +36,18 @@ void Reviewer::review(std::span<const NodeId> peers) {
   review_due(false);
 }
 
+bool Reviewer::may_be_brief(LinkEnds link) const {
+  const LinkRecord* record = services_.health.find(link);
+  return record != nullptr && record->fails_tests() && !record->is_reported() && !record->is_seen_out();
+}
+
+void Reviewer::concern(NodeId peer, bool can_wait) {
+  const auto found = senders_.find(peer);
+  const Duration leisure = can_wait && found != senders_.end() ? found->second->leisure() : Duration{};
+  (leisure > 0s ? at_leisure_ : due_).insert(peer);
+  if (leisure > 0s) leisure_timer_.set_within(leisure);
+}
+
 void Reviewer::take_in_health() {
   if (const Instant due = std::max(services_.planning.free_at(), rests_until_); context_.now() < due)
     return busy_timer_.set(due);
@@ -39,17 +55,22 @@ void Reviewer::take_in_health() {
   const planner::Conditions& doubts = services_.outlook.doubts();
   const auto many = static_cast<int>(std::max(doubts.link_surcharges.size(), kFewDoubts) - kFewDoubts);
   rests_until_ = context_.now() + many * kWaitForEachDoubt;
-  const auto add = [this](const auto& peers) { due_.insert(peers.begin(), peers.end()); };
+  const network::Network& network = context_.network();
+  const auto is_brief = [&](LinkId id) { return may_be_brief({network.link(id).from, network.link(id).to}); };
   for (const NodeId relay : doubts.closed_relays) {
-    if (!closed_.closed_relays.contains(relay)) add(services_.concerns.crossing(relay));
+    if (closed_.closed_relays.contains(relay)) continue;
+    const bool can_wait = std::ranges::any_of(network.links_to(relay), is_brief) ||
+                          std::ranges::any_of(network.links_from(relay), is_brief);
+    for (const NodeId peer : services_.concerns.crossing(relay)) concern(peer, can_wait);
   }
   for (const LinkId id : doubts.closed_links) {
-    const network::Link& link = context_.network().link(id);
-    if (!closed_.closed_links.contains(id)) add(services_.concerns.crossing({link.from, link.to}));
+    if (closed_.closed_links.contains(id)) continue;
+    for (const NodeId peer : services_.concerns.crossing({network.link(id).from, network.link(id).to}))
+      concern(peer, is_brief(id));
   }
   closed_.closed_relays = doubts.closed_relays;
   closed_.closed_links = doubts.closed_links;
-  add(services_.health.banks_to_hear_from());
+  for (const NodeId bank : services_.health.banks_to_hear_from()) due_.insert(bank);
   idle_timer_.set_within(kIdleReviewDelay);
   review_due(true);
 }

@@ -19,6 +19,10 @@ class Reviewer {
 
  private:
   void take_in_health();
+  /// It fails tests, but its ends see nothing wrong, as when answers are late or an attacker is passing through.
+  [[nodiscard]] bool may_be_brief(LinkEnds link) const;
+  /// A closure has touched the session's routes.
+  void concern(NodeId peer, bool can_wait);
   void review_due(bool only_busy);
   void tell_tester();
 
@@ -30,10 +34,13 @@ class Reviewer {
   planner::Conditions closed_;
   /// A busy session stays until the idle ones' turn, since its control routes may have had to wait.
   Concerns::Nodes due_;
+  /// Idle sessions that wait for `leisure_timer_` instead. A brief closure is over by then, and costs them no search.
+  Concerns::Nodes at_leisure_;
   Instant learned_;
   Instant rests_until_;
   Timer busy_timer_;
   Timer idle_timer_;
+  Timer leisure_timer_;
 };
 
 }  // namespace relaymesh::protocol
