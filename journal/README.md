@@ -203,6 +203,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 
 ## Bugs that are open, in whole or in part
 
+- [A bank is shown as down when only one member has lost its relays](bugs/cut-off-owner-shows-its-bank-as-down.md)
 - [A clock that has stepped often silences its gateway (open)](bugs/often-stepped-clock-silences-its-gateway.md)
 - [A coordinator that was down while a thief's maps were undone keeps them as those versions (open)](bugs/absent-coordinator-keeps-a-thiefs-maps.md)
 - [A fast clock at one takeover blocks the next (open)](bugs/fast-clock-at-a-takeover-blocks-the-next.md)
@@ -218,6 +219,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A large upload chases its shard round a sound group (open)](bugs/large-upload-chases-its-shard.md)
 - [A link that was far narrower than rented lost its connection (partly open)](bugs/narrow-path-loses-its-connection.md)
 - [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
+- [A member that has lost all its relays can be shown as up](bugs/member-without-relays-is-shown-as-up.md)
 - [A member that restarts while a site is lost waits for it (open)](bugs/restart-while-a-site-is-lost.md)
 - [A relay can use up the surplus unseen, with valid combinations (open)](bugs/repeated-combinations-go-unseen.md)
 - [A sender never learnt that its peer's group was upgraded](bugs/repeated-question-hides-an-upgrade.md)
@@ -232,6 +234,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Answers come late after a lag, or from a gateway that seldom runs (open)](bugs/answers-come-late-after-a-lag.md)
 - [Busy members took each other for dead](bugs/starved-members-are-taken-for-dead.md)
 - [Five small faults of the API and `receive`](bugs/more-api-leads.md)
+- [ISO 20022 with an unlisted prefix shrinks far less](bugs/unlisted-prefix-shrinks-less.md)
 - [One bad bit loads a whole backlog into memory (open)](bugs/one-bad-bit-loads-a-backlog-into-memory.md)
 - [One relay's false word of a backlog kept a dead neighbour from being named](bugs/false-backlog-hides-a-dead-relay.md)
 - [Open: a sender's old backup forks if its peer keeps no receipts](bugs/old-backup-forks-without-vault.md)
@@ -250,7 +253,10 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Two mixers can draw dependent weights (open)](bugs/mixers-draw-dependent-weights.md)
 - [Two very slow disks of three stop the sound member's shards (partly open)](bugs/two-slow-disks-stop-a-shard.md)
 - [`group create` pauses a gateway that has a stoppable backlog (open)](bugs/group-create-pauses-with-a-stoppable-backlog.md)
+- [`history` misses or shortens a brief outage of a group](bugs/history-shortens-a-groups-outage.md)
 - [`infeasible` came late, and batches crossed the broken cut](bugs/late-refusals.md)
+- [`may-stop` allowed a relay that led to a dead one](bugs/may-stop-allows-an-uplink-to-a-dead-relay.md)
+- [`may-stop` still says yes beside a dead relay, on some maps](bugs/may-stop-still-says-yes-beside-a-dead-relay.md)
 - [`send --all` of a large file never ends when it is run again (open)](bugs/send-all-of-a-large-file-never-ends.md)
 - [`trace` says that a refused upload ended early (open)](bugs/trace-says-a-refused-upload-ended-early.md)
 - [`withdraw NAME` stopped an earlier, good file of that name (partly open)](bugs/withdraw-stops-an-earlier-file.md)
@@ -472,6 +478,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A refused `collected` still collected, and unread batches were deleted](bugs/refused-collection-deletes.md)
 - [A refused change of members was carried out by the next one](bugs/refused-change-happens-later.md)
 - [A refused reload gave the node token the operator's scopes](bugs/node-token-becomes-the-operators.md)
+- [A relay that dropped data left the list of the accused once it was stopped](bugs/outage-excuses-a-dropper.md)
 - [A relay that spoilt some answers put a refusal off](bugs/spoilt-answers-put-off-refusal.md)
 - [A relay that stopped beside dead neighbours hid a broken cut](bugs/stopped-relay-hides-the-cut.md)
 - [A relay with dead neighbours was closed, and a feasible session got `422`](bugs/refused-on-a-guess.md)
@@ -936,7 +943,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`map keys`, `fetch` and `compare` each left something out](bugs/map-commands-miss-keys-and-changes.md)
 - [`map publish --wait` repeated a `403` until its timeout](bugs/publish-repeats-a-403.md)
 - [`map publish --wait` said that every node had the map, though a member lacked it](bugs/waiting-member-hides-the-list.md)
-- [`may-stop` allowed a relay that led to a dead one](bugs/may-stop-allows-an-uplink-to-a-dead-relay.md)
 - [`may-stop` said yes beside a failure, and batches were then refused](bugs/may-stop-says-yes-beside-a-failure.md)
 - [`plan --each` missed a stall of small batches](bugs/each-judges-one-plan.md)
 - [`plan --scale` let a standby session grow twice as far as it can](bugs/scale-mixes-plans.md)

@@ -6,4 +6,6 @@
 
 **Fix.** The history counts a session with no owner as waiting once the group's reports have said so for 3 s, as it does for a backlog that stands still. The dashboard's headline still says "blocked" at the first such report.
 
+**Cost.** [Short outages of a group are missed or shortened](history-shortens-a-groups-outage.md).
+
 **Test.** `HistoryLogTest.AHandoverIsNoWaitButAShardThatStaysUnservedIs`. The tester's 25 restarts on real processes fail without the fix, and pass with it.

@@ -9,7 +9,9 @@
 **Fix.** In the proof, a failure closes only the links that the sender can still test after the stop. The stop must cost no route with the others open. A proof also rests on the relays through which those links are reached, so it is made again before one of them stops.
 Taking any subset of a dead relay's links for failed would be simpler, but has too many cases to prove.
 
-**Cost.** While a session is degraded because a relay is dead, the relays that lead to that one must wait.
+**Cost.** While a session is degraded because a relay is dead, most relays that lead to that one must wait.
+
+**Still open.** The fix is partial: [other maps still get a false yes](may-stop-still-says-yes-beside-a-dead-relay.md).
 
 **What failed.** The first version applied this to sessions that had lost more than z routes too, and took every link between two dead relays for hidden. With two carriers of `close` dark it had chosen no wave after 100 s. Such sessions are refused in any case, and only what lies behind the stop is hidden by it.
 

@@ -16,8 +16,8 @@ using Path = std::filesystem::path;
 constexpr size_t kMaxDayBytes = size_t{1} << 30;
 /// A bank repeats an accusation each minute while it stands.
 constexpr Duration kSpellGap = 150s;
-/// A dead relay is accused for this long before it counts as down, and after it has returned.
-constexpr Duration kEdgeOfAnOutage = 60s;
+/// Relays report every 10 s, so the coordinator's view and a bank's may be this far apart.
+constexpr Duration kEdgeOfAnOutage = 15s;
 
 /// Joins the moment to the spells that are within `gap` of it, and forgets those that are a day old.
 void add_moment(std::map<WallTime, WallTime>& spells, WallTime time, Duration gap) {
@@ -193,9 +193,17 @@ std::map<NodeId, IncidentLog::History> IncidentLog::recent(const network::Networ
 }
 
 void IncidentLog::note_outages(const MeshHealth& health) {
+  const WallTime now = runtime_.wall_time();
   for (size_t place = 0; place < health.states.size(); ++place) {
-    if (health.states[place] == NodeState::kDown)
-      add_moment(outages_[static_cast<NodeId>(place)], runtime_.wall_time(), kSpellGap);
+    const auto id = static_cast<NodeId>(place);
+    const NodeState state = health.states[place];
+    WallTime& seen_up = seen_up_.try_emplace(id, now).first->second;
+    if (state == NodeState::kDown) {
+      std::erase_if(outages_[id], [&](const auto& outage) { return now - outage.second >= kRecent; });
+      outages_[id][seen_up] = now;
+    } else if (state != NodeState::kUnknown) {
+      seen_up = now;
+    }
   }
 }
 

@@ -71,7 +71,8 @@ class IncidentLog {
   node::Day day_;
   std::map<NodeId, size_t> bytes_today_;
   std::map<NodeId, History> histories_;
-  /// By node, the first and last moment of each time that this run saw it down in the last day.
+  std::map<NodeId, WallTime> seen_up_;
+  /// By node, each outage that this run saw in the last day: from when it was last seen up to when last seen down.
   std::map<NodeId, std::map<WallTime, WallTime>> outages_;
   std::shared_ptr<std::mutex> writing_ = std::make_shared<std::mutex>();
   Lifetime lifetime_;

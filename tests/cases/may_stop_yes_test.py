@@ -4,6 +4,7 @@ import os
 
 from channel import Channel
 from fixture import Workload
+from known_bug import known_bug
 from member_group import Group
 from plain_mesh import CaseTest, Mesh
 from waiting import awaited, within
@@ -68,6 +69,36 @@ class MayStopYesTest(CaseTest):
         near, far = ("r1", "r2", "r3"), ("r4", "r5")
         pairs = [("a", one) for one in near] + [(one, other) for one in near for other in far]
         self.assert_no_refusal_after_a_yes(pairs + [(other, "b") for other in far], "r5", "r2")
+
+    def assert_no_refusal_after_a_late_yes(self, mesh: Mesh, dead: str, relay: str) -> None:
+        """It asks once the failure has settled, so that the answer does not depend on the moment."""
+        to_b = mesh["a"].channel("b")
+        to_b.deliver("first")
+        mesh[dead].kill()
+        awaited(lambda: keep_busy(to_b) and to_b.state() == "degraded", "the session was degraded")
+
+        def is_refused() -> bool:
+            return to_b.put(os.urandom(8).hex(), os.urandom(2000)).status == 422
+
+        self.assertFalse(within(35, is_refused, 0.3), "the failure alone refuses it")
+        if within(SETTLING_S, lambda: keep_busy(to_b) and allowed(mesh, relay), 0.3):
+            mesh[relay].stop()
+            self.assertFalse(within(SETTLING_S, is_refused, 0.3), "the session is refused after a yes")
+
+    @known_bug("refused after a yes")
+    def test_no_refusal_follows_a_yes_that_counts_on_a_route_that_is_never_tested(self) -> None:
+        """Without r3, the link from r1 to the dead r2 can be reached only through r4."""
+        pairs = [("a", "r2"), ("a", "r3"), ("a", "r4"), ("b", "r2"), ("b", "r4"), ("r1", "r2"), ("r1", "r3"),
+                 ("r1", "r4")]
+        self.assert_no_refusal_after_a_late_yes(self.mesh(network_of(pairs, ["ab"], {})).start(), "r2", "r3")
+
+    @known_bug("refused after a yes")
+    def test_no_refusal_follows_a_yes_beside_a_dead_relay_if_z_counts_carriers(self) -> None:
+        pairs = [("a", "r1"), ("a", "r4"), ("a", "r6"), ("b", "r1"), ("b", "r2"), ("b", "r3"), ("b", "r5"),
+                 ("r1", "r3"), ("r1", "r5"), ("r1", "r6"), ("r2", "r5"), ("r2", "r6"), ("r4", "r5"), ("r5", "r6")]
+        carriers = {"r1": "c3", "r2": "c1", "r3": "c3", "r4": "c1", "r5": "c3", "r6": "c0"}
+        mesh = self.mesh(network_of(pairs, ["ab"], carriers), {"unit": "carrier"}).start()
+        self.assert_no_refusal_after_a_late_yes(mesh, "r6", "r1")
 
     def test_a_group_keeps_its_relays_though_one_member_has_lost_its_line(self) -> None:
         """Its shards have moved, and the session is protected."""

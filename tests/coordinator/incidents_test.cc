@@ -115,5 +115,67 @@ TEST(IncidentLog, KeepsSeparateSpellsOfAccusationsApart) {
   EXPECT_EQ(log.recent(map.network).at(Mesh::kOak).spells, spells);
 }
 
+struct OutageOfTheAccused : ::testing::Test, testing::EnrolledNetwork {
+  void oak_is(NodeState state, Duration duration) {
+    MeshHealth health;
+    health.states.assign(current.network.nodes().size(), NodeState::kUp);
+    health.states[index(kOak)] = state;
+    for (Duration passed{}; passed < duration; passed += 2s) {
+      time.run_for(2s);
+      log.note_outages(health);
+    }
+  }
+
+  void accuse() {
+    const protocol::Suspect suspect{kOak, {{kEast, kOak, protocol::LinkFault::kLost}}};
+    const Bytes body = encode(node::Accusation{time.wall_time(), 1, suspect}, current.network);
+    log.take(kEast, {node::sign_report(node::ReportKind::kAccusation, body, kEast, key(kEast))}, current, board);
+    ASSERT_TRUE(log.recent(current.network).contains(kOak));
+  }
+
+  [[nodiscard]] bool is_listed() const { return log.unexplained(current.network).contains(kOak); }
+
+  testing::VirtualTime time;
+  node::NodeSettings settings = settings_of(kEast);
+  network::Map current = map(1);
+  StatusBoard board{time.now()};
+  IncidentLog log{time, settings, current};
+};
+
+TEST_F(OutageOfTheAccused, ExplainsWhatCameBeforeTheNewsOfIt) {
+  oak_is(NodeState::kUp, 60s);
+  accuse();
+  oak_is(NodeState::kUp, 10s);
+  oak_is(NodeState::kUnknown, 20s);
+  oak_is(NodeState::kDown, 40s);
+  accuse();
+  oak_is(NodeState::kUp, 60s);
+  EXPECT_FALSE(is_listed());
+}
+
+TEST_F(OutageOfTheAccused, DoesNotExplainWhatItDidBefore) {
+  oak_is(NodeState::kUp, 60s);
+  accuse();
+  oak_is(NodeState::kUp, 20s);
+  oak_is(NodeState::kDown, 20s);
+  EXPECT_TRUE(is_listed());
+}
+
+TEST_F(OutageOfTheAccused, DoesNotExplainWhatItDidAfterItsReturn) {
+  oak_is(NodeState::kDown, 20s);
+  oak_is(NodeState::kUp, 20s);
+  accuse();
+  EXPECT_TRUE(is_listed());
+}
+
+TEST_F(OutageOfTheAccused, IsNotJoinedToTheNext) {
+  oak_is(NodeState::kDown, 4s);
+  oak_is(NodeState::kUp, 70s);
+  accuse();
+  oak_is(NodeState::kUp, 70s);
+  oak_is(NodeState::kDown, 4s);
+  EXPECT_TRUE(is_listed());
+}
+
 }  // namespace
 }  // namespace relaymesh::coordinator
