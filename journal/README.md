@@ -110,6 +110,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Links: the map's rate first, then CUBIC](link-congestion.md)
 - [A link that stalled for seconds after an outage](link-outages.md)
 - [Links on paths that freeze](freezing-paths.md)
+- [Less work under attack](less-work-under-attack.md)
 - [A full machine: where the close's processor time goes](full-machine.md)
 - [Terse links](terse-links.md)
 - [Pacing between busy processors](pacing.md)
@@ -230,6 +231,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A starved mesh that lost nothing resent whole windows](bugs/starved-mesh-passes-the-bill.md)
 - [An importer's leftover in the inbox stopped collection](bugs/leftover-stops-collection.md)
 - [An overloaded mesh stalls sessions, slows them and doubts sound routes (open)](bugs/overload-stalls-sessions.md)
+- [`clearing` thins a surplus on a full machine (open)](bugs/clearing-thins-a-surplus-on-a-full-machine.md)
 - [An owner kept a session that only another member could carry](bugs/owner-lacks-the-right-relays.md)
 - [Answers come late after a lag, or from a gateway that seldom runs (open)](bugs/answers-come-late-after-a-lag.md)
 - [Busy members took each other for dead](bugs/starved-members-are-taken-for-dead.md)
@@ -761,6 +763,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Ordinary titles and totals were refused, and a misspelt carrier was accused of everything](bugs/invoice-forms.md)
 - [Over a slow link, each file was uploaded 14 to 28 times](bugs/slow-link-repeats-uploads.md)
 - [Overload could raise the bill](bugs/overload-thins-and-names.md)
+- [Peers that seldom send gave a bank workers](bugs/workers-for-peers-that-seldom-send.md)
 - [Read files came again if their emptied folder was tidied away](bugs/tidy-doubles-read-files.md)
 - [Relays that spoil some answers could put off a refusal for ever](bugs/flippers-put-off-the-refusal.md)
 - [Relays that started with no network in a key rotation kept batches refused for 2.9 s](bugs/dials-try-keys-slowly.md)

@@ -39,6 +39,25 @@ The two slow seeds waited mostly for a session's window, which stays full until 
 
 So the typical batch is within twice its limit, and the 99th percentile is 2.4 times that of a batch that must be resent. Processor time is 3.8 times its floor, with a flat profile.
 
+## On a machine that it fills
+
+The same on 32 threads of Zen 3, for 0.7.0 and after [the work on processor time](less-work-under-attack.md), in turn. These are the medians of seeds 22001 to 22004, with the worst in brackets.
+
+| | 0.7.0 | Now | The limit, counted as above |
+|---|---|---|---|
+| Half, 90% and all of the banks had their last receipt, s | 30.3, 30.7, 33.8 (35.3) | 30.2, 30.6, 32.8 (34.1) | 30.2 |
+| The typical batch, ms | 257 (362) | 244 (287) | 72 |
+| The 99th percentile, s | 11.0 (17.8) | 5.8 (12.9) | 0.23, or 0.46 with a resend |
+| Processor time, CPU-s a GB | 40.2 (41.1) | 39.8 (40.5) | About 9 |
+| Relays' cores: computing, sending, queued for a core | 9.7, 5.5, 97 | 9.7, 5.8, 95 | |
+| Gateways' cores: computing, sending, storing, queued | 9.3, 2.3, 1.1, 21 | 8.9, 2.4, 1.1, 20 | |
+| The busiest relay's thread: ran, queued | 20%, 67% | 22%, 67% | |
+| The largest bank's busiest thread: ran, queued | 48%, 42% | 52%, 41% | |
+| The slowest 1%: waits for the session's window | 78% | 59% | |
+| Their share from the largest bank | 100% | 98% | |
+
+**Why the last were last: the machine was busy, and they had the most work.** It ran for 88 to 92% of the time, and shares itself equally among threads. So the largest bank's loop and its uplinks get less than they need, just when the attack has closed its other uplinks.
+
 ## Against earlier builds
 
 Every run below passed, with no thin generation. First against 0.4.1, in turn on that machine:
