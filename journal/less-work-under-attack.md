@@ -13,12 +13,14 @@ Profiles are from rented virtual machines, whose processors differed each time. 
 
 ## Against 0.7.0
 
-Each cell has one run for each seed. In the first pair of each set the host kept the processors waiting, and most for 0.7.0, which went first.
+Each cell has one run for each seed. On seeds 22001 and 22201 the host kept the processors waiting, and most for 0.7.0, which went first.
 
 | Workload | Build | p99, s | Longest stall, s | Of three copies | CPU-s a GB |
 |---|---|---|---|---|---|
 | Hostile `close`, seeds 22001–4 | 0.7.0 | 17.8, 15.4, 3.4, 6.6 | 6.1, 8.7, 3.6, 7.0 | .513, .515, .511, .510 | 41.1, 39.9, 40.3, 40.0 |
 | | Now | 12.9, 4.2, 2.5, 7.3 | 5.9, 5.8, 3.6, 5.4 | .516, .509, .507, .516 | 40.5, 38.1, 39.1, 40.3 |
+| The same, 22301–6 | 0.7.0 | 7.7, 10.8, 6.8, 3.8, 11.5, 6.1 | 5.0, 6.7, 5.4, 4.4, 6.0, 7.2 | .509, .514, .510, .514, .507, .512 | 40.0, 41.4, 39.7, 40.3, 40.7, 40.6 |
+| | Now | 7.7, 7.1, 6.8, 2.7, 4.4, 2.8 | 4.2, 4.8, 5.6, 3.0, 4.2, 3.2 | .510, .513, .510, .508, .509, .512 | 39.8, 40.1, 39.0, 39.0, 38.8, 39.7 |
 | The same at 4 Gbit/s, 22201–3 | 0.7.0 | 2.06, 0.69, 0.71 | 5.5, 1.3, 1.7 | .510, .496, .498 | 51.1, 46.7, 48.6 |
 | | Now | 0.69, 0.74, 0.72 | 1.4, 1.4, 1.5 | .494, .498, .497 | 46.1, 46.9, 47.4 |
 | `outages`, 22201–3 | 0.7.0 | 5.57, 1.30, 1.14 | 7.0, 2.2, 3.3 | .532, .526, .525 | 59.5, 57.2, 54.7 |
@@ -26,14 +28,14 @@ Each cell has one run for each seed. In the first pair of each set the host kept
 | `clearing --patience 30`, 22201–3 | 0.7.0 | 32.6 (**failed**), 15.1, 19.7 | 20.9, 11.7, 12.4 | .565, .520, .536 | 176, 136, 140 |
 | | Now | 12.5, 6.6, 5.0 | 13.4, 7.4, 5.4 | .515, .501, .501 | 131, 129, 122 |
 
-"Now" also has the fixes since 0.7.0, and [cheaper kernels](bytes-without-avx512.md). The hostile close's p99s overlap, so no gain is shown there.
+"Now" also has the fixes since 0.7.0, and [cheaper kernels](bytes-without-avx512.md). Over its ten seeds the hostile close's median p99 fell from 7.3 to 5.6 s, and its bill from 0.512 to 0.510, but the ranges overlap.
 
 | Target | Median | Missed by | What stands in the way |
 |---|---|---|---|
-| 0.7 of the processor time | 0.99, and a mean of 0.98 | All of it | [A flat profile](#the-hostile-close) |
-| A p99 of 1.5 s on a full machine | 5.8 s | Four times | The same. The machine is 88 to 92% busy, and the largest bank's uplinks wait for it |
+| 0.7 of the processor time | 0.98 | Nearly all of it | [A flat profile](#the-hostile-close) |
+| A p99 of 1.5 s on a full machine | 5.6 s | Nearly four times | The same. The machine is 88 to 92% busy, and the largest bank's uplinks wait for it |
 | 0.6 s with processors to spare | 0.72 s at 4 Gbit/s | A fifth | The slowest batches meet more than z faults, and are resent. On virtual time, with no wait for a processor, it is 0.67 s |
-| A bill of 0.495 | 0.513, and 0.497 at 4 Gbit/s | 0.018, 0.002 | The full machine. On virtual time it is 0.488: the optimum 0.456, packets' headers 0.014, resends 0.007, and plans round faults 0.007 |
+| A bill of 0.495 | 0.510, and 0.497 at 4 Gbit/s | 0.015, 0.002 | The full machine. On virtual time it is 0.488: the optimum 0.456, packets' headers 0.014, resends 0.007, and plans round faults 0.007 |
 | `clearing`: 2.5 s, and every run passes | 6.6 s | 2.6 times, and one run of six [was thin](bugs/clearing-thins-a-surplus-on-a-full-machine.md) | The machine is still 93 to 95% busy. On a Zen 5 that was 86 to 88% busy, the p99 was 3.3 to 3.8 s, and the slowest batches were those of the hub that is killed. It is down for 1 s, and then must start, shake hands, catch up and pass a round |
 | `outages`: 1 s, and a stall of 2 s | 0.98 s, 2.03 s | The stall by a little. The worst run had 1.6 and 4.0 s | Not traced |
 | `spread` on 250 machines: 2 s | Not run | | [Not reproduced on one machine](#starved-relays) |
@@ -64,7 +66,7 @@ On virtual time, 12 s of it with all nine attacks had 1.5 million frames:
 |---|---|---|---|---|---|
 | 43% | 13% | 10% | 7% | 16% | 10% |
 
-**Less control traffic: not kept.** [One patch](lean-control.patch) halves the links' brisk acknowledgements, watches a plan only after 16 generations, cuts the tests' budget to about an eighth, and mends at four times the stake.
+**Less control traffic: not kept.** `lean-control.patch`, beside this file, halves the links' brisk acknowledgements, watches a plan only after 16 generations, cuts the tests' budget to about an eighth, and mends at four times the stake.
 
 | Seeds 22101–3 | p99, s | Of three copies | CPU-s a GB |
 |---|---|---|---|
