@@ -1,6 +1,6 @@
 # Less work under attack
 
-The aim was to take the hostile close to 0.7 of 0.7.0's processor time, and so off the cliff of a full machine. **It is missed: it takes 0.98.** `clearing` gained threefold, and `outages` a quarter.
+The aim was to take the hostile close to 0.7 of 0.7.0's processor time, and so off the cliff of a full machine. **It is missed: it takes 0.98.** `clearing` gained threefold, and `outages` a fifth.
 
 ## Questions for a machine of 32 cores
 
@@ -25,8 +25,12 @@ Each cell has one run for each seed. On seeds 22001 and 22201 the host kept the 
 | | Now | 0.69, 0.74, 0.72 | 1.4, 1.4, 1.5 | .494, .498, .497 | 46.1, 46.9, 47.4 |
 | `outages`, 22201–3 | 0.7.0 | 5.57, 1.30, 1.14 | 7.0, 2.2, 3.3 | .532, .526, .525 | 59.5, 57.2, 54.7 |
 | | Now | 1.56, 0.86, 0.98 | 4.0, 2.0, 1.9 | .531, .522, .523 | 56.9, 51.2, 51.7 |
+| The same, 22401–3 | 0.7.0 | 1.40, 1.18, 1.07 | 3.1, 2.7, 2.8 | .527, .526, .529 | 55.7, 55.4, 55.8 |
+| | Now | 0.98, 0.94, 1.22 | 2.5, 2.7, 2.2 | .526, .526, .530 | 51.9, 51.7, 55.0 |
 | `clearing --patience 30`, 22201–3 | 0.7.0 | 32.6 (**failed**), 15.1, 19.7 | 20.9, 11.7, 12.4 | .565, .520, .536 | 176, 136, 140 |
 | | Now | 12.5, 6.6, 5.0 | 13.4, 7.4, 5.4 | .515, .501, .501 | 131, 129, 122 |
+| The same, 22401–3 | 0.7.0 | 31.2, 13.5, 19.2. **All failed** | 18.1, 10.7, 14.5 | .588, .527, .518 | 168, 137, 138 |
+| | Now | 6.2, 6.0, 5.6 | 12.4, 8.3, 6.3 | .500, .502, .502 | 122, 123, 121 |
 
 "Now" also has the fixes since 0.7.0, and [cheaper kernels](bytes-without-avx512.md). Over its ten seeds the hostile close's median p99 fell from 7.3 to 5.6 s, and its bill from 0.512 to 0.510, but the ranges overlap.
 
@@ -36,8 +40,8 @@ Each cell has one run for each seed. On seeds 22001 and 22201 the host kept the 
 | A p99 of 1.5 s on a full machine | 5.6 s | Nearly four times | The same. The machine is 88 to 92% busy, and the largest bank's uplinks wait for it |
 | 0.6 s with processors to spare | 0.72 s at 4 Gbit/s | A fifth | The slowest batches meet more than z faults, and are resent. On virtual time, with no wait for a processor, it is 0.67 s |
 | A bill of 0.495 | 0.510, and 0.497 at 4 Gbit/s | 0.015, 0.002 | The full machine. On virtual time it is 0.488: the optimum 0.456, packets' headers 0.014, resends 0.007, and plans round faults 0.007 |
-| `clearing`: 2.5 s, and every run passes | 6.6 s | 2.6 times, and one run of six [was thin](bugs/clearing-thins-a-surplus-on-a-full-machine.md) | The machine is still 93 to 95% busy. On a Zen 5 that was 86 to 88% busy, the p99 was 3.3 to 3.8 s, and the slowest batches were those of the hub that is killed. It is down for 1 s, and then must start, shake hands, catch up and pass a round |
-| `outages`: 1 s, and a stall of 2 s | 0.98 s, 2.03 s | The stall by a little. The worst run had 1.6 and 4.0 s | Not traced |
+| `clearing`: 2.5 s, and every run passes | 6.1 s | 2.4 times, and one run of nine [was thin](bugs/clearing-thins-a-surplus-on-a-full-machine.md) | The machine is still 91 to 95% busy. On a Zen 5 that was 86 to 88% busy, the p99 was 3.3 to 3.8 s, and the slowest batches were those of the hub that is killed. It is down for 1 s, and then must start, shake hands, catch up and pass a round |
+| `outages`: 1 s, and a stall of 2 s | 0.98 s, 2.3 s | The stall by a sixth. The worst run had 1.6 and 4.0 s | Not traced |
 | `spread` on 250 machines: 2 s | Not run | | [Not reproduced on one machine](#starved-relays) |
 
 ## The hostile close
