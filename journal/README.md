@@ -261,7 +261,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`may-stop` still says yes beside a dead relay, on some maps](bugs/may-stop-still-says-yes-beside-a-dead-relay.md)
 - [`send --all` of a large file never ends when it is run again (open)](bugs/send-all-of-a-large-file-never-ends.md)
 - [`trace` says that a refused upload ended early (open)](bugs/trace-says-a-refused-upload-ended-early.md)
-- [`withdraw NAME` stopped an earlier, good file of that name (partly open)](bugs/withdraw-stops-an-earlier-file.md)
 
 ## Fixed bugs
 
@@ -893,6 +892,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [With no birth times, a removed inbox passed for an emptied one](bugs/inbox-without-birth-time.md)
 - [With no fault, a standby session resent and paid the full surplus for 10 s](bugs/standby-leaves-a-sound-route.md)
 - [With workers, the audit log had false `renumber` lines and batches twice](bugs/workers-renumber-the-audit-log.md)
+- [`withdraw NAME` stopped an earlier, good file of that name](bugs/withdraw-stops-an-earlier-file.md)
 - [Withdrawals and an expired file held up later payments](bugs/withdrawals-rest-a-channel.md)
 - [`--again` doubled payments that nobody had decided about](bugs/bridge-again-is-a-mode.md)
 - [`--check` passed an expired revocation list](bugs/check-passes-an-expired-list.md)

@@ -5,6 +5,16 @@
 - **Cause:** a search for a later file that failed counted as finding none, and it read only the accepted batches.
 - **Fix:** the command withdraws nothing until it knows. It also asks for a trace, which now says whether a later file waits, and what the disk has while the gateway catches up. The hot folders report the names that repeat.
 - **Test:** `test_the_command_stops_no_earlier_file_of_the_name_while_its_gateway_catches_up` and `test_the_command_stops_no_earlier_file_while_a_later_one_of_the_name_waits_in_the_hot_folders`.
-- **Cost:** one more request. With a token that may not trace, a gateway that is catching up needs `--exact`. A file that has waited for under 2 s, or was reported to another member of a group, is not seen.
+- **Cost:** one more request. With a token that may not trace, a gateway that is catching up needs `--exact`.
 - **Wrong guesses:** that failing with the search was enough. That would forbid withdrawal just when the peer is down.
-- **Still open:** `test_the_command_stops_no_earlier_file_before_the_hot_folders_have_reported_a_later_one` shows it with the folders paused. With running folders and the peer down it did not show in three tries, since the command then takes 2 s, and a report comes meanwhile. A fix must wait for a report that was made after the command began, which would delay each withdrawal by up to 4 s at today's pace of reports. The members of a group must also share reports. Neither was built.
+
+## A report that is older than the command
+
+That fix went by the last report, so it missed a file that had come since, and any file while the folders were paused or down.
+
+- **Fix:** the command waits until every reporter has looked at its folders after the command began, and stops nothing if that takes over 10 s. No clocks are compared. A report says how long after the answer to the last one it looked, and the gateway adds that to when the last one came. So a report that was held up on its way does not pass for a fresh one. Every member that answers gets each report.
+- **Silence is not absence.** A gateway keeps the empty file `hot-folders` once it has had a report, so that a restart does not hide stopped folders. A report that cannot name all repeated names, as from 0.7.0, counts as none. The outbox's listing has the answer too, for a token that may not trace.
+- **Cost:** a withdrawal by name waits for 1 s on average and 2 s at most, and for two reports just after a start. `--exact` and `DELETE` do not wait.
+- **Options that lost:** two reports in a row, which doubles the wait. A mark on each batch of the hot folders, which older gateways would refuse.
+- **What it cannot see:** hot folders that have never reported to this gateway or member, and a reporter that has been silent for 10 s while another runs. A restart in a new container looks the same as the second.
+- **Test:** `test_the_command_stops_no_earlier_file_before_the_hot_folders_have_reported_a_later_one` and `test_a_restarted_gateway_does_not_take_silent_hot_folders_for_none`.

@@ -11,6 +11,8 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration kLongestRequest = 10s;
+/// Hot folders that run report several times within this.
+constexpr Duration kFoldersPatience = 10s;
 
 struct WithdrawOptions {
   GatewayAccess gateway;
@@ -36,8 +38,42 @@ Result<std::string> find_later_namesake(bank::Client& client, const WithdrawOpti
   return latest;
 }
 
+/// What the hot folders had at some time since the command began.
+enum class LaterFile : uint8_t { kNone, kWaits, kUnknown };
+
+/// Nothing if the answer rests on an earlier look at the hot folders, or on none. `elapsed` is of the command, as the
+/// question was put.
+std::optional<LaterFile> later_file_in(const boost::json::value& answer, Clock::duration elapsed) {
+  if (bank::flag_at(answer, "/later_file_waits")) return LaterFile::kWaits;
+  const boost::json::value* age = answer.is_object() ? answer.get_object().if_contains("folders_seen_ms_ago") : nullptr;
+  // The bank has none.
+  if (age == nullptr) return LaterFile::kNone;
+  const std::chrono::duration<double, std::milli> since_look(bank::number_at(*age, ""));
+  return age->is_number() && since_look <= elapsed ? std::optional(LaterFile::kNone) : std::nullopt;
+}
+
+/// Waits for the hot folders to look again, if the bank has any.
+LaterFile ask_hot_folders(bank::Client& client, const WithdrawOptions& options) {
+  const std::string id = io::percent_encode(options.id);
+  for (const Clock::time_point began = Clock::now();; std::this_thread::sleep_for(100ms)) {
+    const Clock::duration elapsed = Clock::now() - began;
+    Result<bank::Answer> answer = client.look(bank::peer_path("outbox", options.peer, "?id=" + id));
+    const bool catches_up = answer && answer->code() == "catching_up";
+    if (catches_up) answer = client.look(bank::peer_path("trace", options.peer, "/" + id));
+    if (!answer) return LaterFile::kUnknown;
+    if (answer->succeeded() || bank::has(answer->body, "/later_file_waits")) {
+      if (const std::optional<LaterFile> later = later_file_in(answer->body, elapsed)) return *later;
+    } else if (!catches_up && !bank::will_pass(answer->code())) {
+      return LaterFile::kUnknown;
+    }
+    if (elapsed >= kFoldersPatience) return LaterFile::kUnknown;
+  }
+}
+
 /// Fails unless the id is known to name the latest file of that name, if it names any.
 Status check_is_latest(bank::Client& client, const WithdrawOptions& options, Clock::time_point deadline) {
+  // They come first, since a file goes from there to the gateway.
+  const LaterFile in_folders = ask_hot_folders(client, options);
   for (;; std::this_thread::sleep_for(500ms)) {
     Result<std::string> later = find_later_namesake(client, options);
     const bool catches_up = !later && client.gateway_catches_up();
@@ -53,13 +89,19 @@ Status check_is_latest(bank::Client& client, const WithdrawOptions& options, Clo
           "give --exact for the earlier one",
           options.id, *later);
     }
-    if (bank::flag_at(trace, "/later_file_waits")) {
+    if (in_folders == LaterFile::kWaits || bank::flag_at(trace, "/later_file_waits")) {
       return fail(
           "{:?} is the id of an earlier batch, so nothing was withdrawn. A later file of that name is not known to be "
           "accepted: take it out of the hot folders, or give --exact for the earlier one",
           options.id);
     }
-    if (later) return {};
+    if (later && in_folders == LaterFile::kNone) return {};
+    if (later) {
+      return fail(
+          "{0} is not known to be void, and nothing was withdrawn: the hot folders have not said whether a later file "
+          "has that name. Look in outbox/{1} and sending/{1}. If there is none, give --exact",
+          options.id, options.peer.label());
+    }
     if (!catches_up || Clock::now() >= deadline) {
       return fail(
           "{0} is not known to be void, and nothing was withdrawn, since a later file may have that name: {1}. If {0} "

@@ -11,7 +11,6 @@ from datetime import UTC, datetime, timedelta
 import contract
 from banks import Bank, Transfer, TwoBanks, contents_of, drop_file, multipart
 from fixture import PATIENCE_S, PROGRAM, eventually, parallel_paths
-from known_bug import known_bug
 
 PAST = "Batch-Expires: 2020-01-01T01:00:00+01:00"
 
@@ -185,7 +184,6 @@ class StoppingTest(TwoBanks):
         self.b.start()
         self.assertEqual(self.ask("GET", "EOD.csv").status, 200)
 
-    @known_bug("the earlier file was stopped")
     def test_the_command_stops_no_earlier_file_before_the_hot_folders_have_reported_a_later_one(self) -> None:
         self.stop_receiver()
         outbox = self.files / self.a.name / "outbox/b@pay"
@@ -202,6 +200,25 @@ class StoppingTest(TwoBanks):
         status = self.ask("GET", "EOD.csv").status
         self.assertIn(status, (200, 410))
         self.assertEqual(status, 200, "the earlier file was stopped")
+
+    def test_a_restarted_gateway_does_not_take_silent_hot_folders_for_none(self) -> None:
+        self.stop_receiver()
+        outbox = self.files / self.a.name / "outbox/b@pay"
+        folders = self.serve_folders(self.a)
+        eventually(outbox.exists, "the outbox was made")
+        for name in ("EOD.csv", "wrong.csv"):
+            drop_file(outbox / name, b"x")
+            eventually(lambda: self.ask("GET", name, 0).status == 202, "it was accepted")
+        words = ("--channel", "pay", "--wait", "0")
+        self.assertIn("has stored your wish", self.a.command("withdraw", "b", "wrong.csv", *words, status=1))
+        folders.send_signal(signal.SIGSTOP)
+        (outbox / "EOD.csv").write_bytes(b"mistaken")
+        self.a.kill()
+        self.a.start()
+        self.assertIn("nothing was withdrawn", self.a.command("withdraw", "b", "EOD.csv", *words, status=1))
+        folders.send_signal(signal.SIGCONT)
+        self.b.start()
+        self.assertEqual([self.ask("GET", each).status for each in ("EOD.csv", "wrong.csv")], [200, 410])
 
     def test_a_backlog_of_many_runs_that_never_left_is_void_and_not_in_doubt(self) -> None:
         self.stop_receiver()

@@ -29,7 +29,7 @@ constexpr Duration kLookInterval = 1s;
 constexpr int kLooksBetweenLooks = 10;
 constexpr Duration kPeersInterval = 2s;
 constexpr size_t kMostReportedFiles = 20;
-constexpr size_t kMostRepeatedNames = 100;
+constexpr size_t kMostRepeatedNames = 1000;
 constexpr size_t kMostNamedFiles = 5;
 constexpr std::string_view kMainJob = "listing peers";
 constexpr std::string_view kHeldBatches =
@@ -119,7 +119,9 @@ class HotFolders {
       }
     }
     RM_TRY(point_out_strays());
-    return client.post("/v1/folders", report());
+    RM_TRY(client.post("/v1/folders", report()));
+    reported_at_ = read_clock();
+    return {};
   }
 
  private:
@@ -185,6 +187,8 @@ class HotFolders {
       if (!to.channel.empty()) RM_TRY(make_folder(mark_of_channel(to)));
       RM_ASSIGN(auto opened, SendingFolder::open(root_, peer, rules_.sending(to)));
       senders_[peer] = std::move(opened);
+      const std::lock_guard lock(mutex_);
+      tallies_.try_emplace(peer);
     }
     SendingFolder& folder = *senders_[peer];
     RM_TRY(start({"taking files for ", peer}, [&folder]() -> Step {
@@ -280,21 +284,27 @@ class HotFolders {
   }
 
   /// So that `withdraw` does not take a pending file for a later one of its name, which the gateway has yet to see.
-  [[nodiscard]] json::array repeated_names(const std::string& peer) const {
-    std::multiset<std::string> names;
-    for (std::string& name : names_in(root_ / "outbox" / peer)) names.insert(std::move(name));
-    for (NumberedFile& file : list_numbered(root_ / "sending" / peer).value_or(std::vector<NumberedFile>()))
-      names.insert(std::move(file.name));
+  /// Fails unless it can name them all.
+  [[nodiscard]] Result<json::array> repeated_names(const std::string& peer) const {
+    const fs::path sending = root_ / "sending" / peer;
+    RM_ASSIGN(std::vector<NumberedFile> taken, list_numbered(sending));
+    if (taken.empty()) return json::array();
+    // In the order in which files move, so that none slips between the two lists.
+    RM_ASSIGN(const auto dropped, list_names(root_ / "outbox" / peer));
+    RM_ASSIGN(taken, list_numbered(sending));
+    std::multiset<std::string> names(dropped.begin(), dropped.end());
+    for (NumberedFile& file : taken) names.insert(std::move(file.name));
     json::array repeated;
-    for (auto name = names.begin(); name != names.end() && repeated.size() < kMostRepeatedNames;
-         name = names.upper_bound(*name)) {
+    for (auto name = names.begin(); name != names.end(); name = names.upper_bound(*name)) {
       if (names.count(*name) > 1) repeated.emplace_back(as_utf8(*name));
     }
+    if (repeated.size() > kMostRepeatedNames) return fail("too many names are repeated");
     return repeated;
   }
 
   /// For the gateway's status and metrics, where the bank's monitoring looks.
   json::value report() {
+    const Duration rest = reported_at_ ? read_clock() - *reported_at_ : 0s;
     std::unique_lock lock(mutex_);
     const auto tallies = tallies_;
     json::array problems;
@@ -332,10 +342,11 @@ class HotFolders {
            {"failed_files", names_in(root_ / "failed" / peer).size()},
            {"unread_files", tally.unread_files},
            {"vanished_files", tally.vanished_files},
-           {"repeated_names", tally.sending_files > 0 ? repeated_names(peer) : json::array()},
            {"oldest_unread", as_utf8(tally.oldest_unread)}});
+      if (const Result<json::array> names = repeated_names(peer)) peers.back().as_object()["repeated_names"] = *names;
     }
     return {{"reporter", reporter_},
+            {"rest_ms", std::min<int64_t>(rest / 1ms, UINT32_MAX)},
             {"peers", std::move(peers)},
             {"problems", std::move(problems)},
             {"problem_peers", std::move(problem_peers)}};
@@ -346,6 +357,8 @@ class HotFolders {
   fs::path root_;
   FolderRules rules_;
   std::string reporter_ = name_reporter(root_);
+  /// When the gateway answered the last report.
+  std::optional<Instant> reported_at_;
   Notices strays_{root_ / "reasons"};
   std::map<std::string, std::string> peer_keys_;
   std::map<std::string, std::unique_ptr<SendingFolder>> senders_;

@@ -94,6 +94,7 @@ void take_folder_report(const Call& request) {
     call.api().control.workers().tell_all(
         [report = *report](Gateway& gateway) { gateway.api->folders = report.added_to(gateway.api->folders); });
     call.api().folders = report->added_to(call.api().folders);
+    call.api().folder_mark.set(call.gateway().runtime());
     call.answer_no_content();
   });
 }
@@ -329,7 +330,8 @@ Api::Api(Control& control, const node::ApiSettings& settings)
       batch_audit_(control, access_.audit()),
       map_audit_(access_.audit(), control.membership().settings()),
       founding_(control, requests()),
-      state_{control.front(), control, founding_, RequestBudget(held_bytes_)} {
+      state_{control.front(), control, founding_, RequestBudget(held_bytes_),
+             FolderMark(control.membership().settings().data_dir)} {
   access_.audit().add({.action = "start", .detail = RELAYMESH_VERSION});
   const auto audit_map = [this, &membership = control.membership()] {
     access_.audit().set_author(node::audit_author(membership), membership.map()->version);
@@ -339,8 +341,8 @@ Api::Api(Control& control, const node::ApiSettings& settings)
   control.membership().on_change(lifetime_.guard(audit_map));
   attach(state_);
   for (size_t worker = 0; control.workers().are_apart() && worker < control.workers().count(); ++worker) {
-    attach(*worker_states_.emplace_back(
-        new ApiState{control.workers().at(worker), control, founding_, RequestBudget(held_bytes_)}));
+    attach(*worker_states_.emplace_back(new ApiState{control.workers().at(worker), control, founding_,
+                                                     RequestBudget(held_bytes_), state_.folder_mark}));
   }
   if (state_.gateway.is_lone()) return;
   routes_all_ = true;

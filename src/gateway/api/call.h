@@ -25,6 +25,7 @@ struct ApiState {
   Control& control;
   Founding& founding;
   RequestBudget budget;
+  FolderMark folder_mark;
   RefusalCounts refusals;
   Turnstile turnstile{gateway.runtime()};
   uint64_t uploads = 0;

@@ -2,6 +2,8 @@
 
 #include <boost/json/value_to.hpp>
 
+#include "base/files.h"
+
 namespace relaymesh::gateway {
 namespace {
 
@@ -26,6 +28,8 @@ Result<FolderReport> FolderReport::parse(const json::object& body, Instant now) 
   FolderReport report{.time = now};
   try {
     if (const json::value* reporter = body.if_contains("reporter")) report.reporter = plain_text(*reporter);
+    if (const json::value* rest = body.if_contains("rest_ms"))
+      report.rest = std::chrono::milliseconds(rest->to_number<uint32_t>());
     for (const json::value& given : body.at("peers").as_array()) {
       Peer& peer = report.peers[plain_text(given.at("peer"))];
       for (size_t i = 0; i < kCounts.size(); ++i) {
@@ -36,7 +40,8 @@ Result<FolderReport> FolderReport::parse(const json::object& body, Instant now) 
       }
       peer.oldest_unread = plain_text(given.at("oldest_unread"));
       if (const json::value* names = given.as_object().if_contains("repeated_names")) {
-        for (const json::value& name : names->as_array()) peer.repeated_names.insert(plain_text(name));
+        std::set<std::string>& repeated = peer.repeated_names.emplace();
+        for (const json::value& name : names->as_array()) repeated.insert(plain_text(name));
       }
     }
     for (const json::value& problem : body.at("problems").as_array())
@@ -57,21 +62,41 @@ Result<FolderReport> FolderReport::parse(const json::object& body, Instant now) 
 FolderReport FolderReport::added_to(const std::optional<FolderReport>& before) const {
   FolderReport sum{.time = time};
   if (before) sum.parts = before->parts;
+  const auto own = std::make_shared<FolderReport>(*this);
+  for (const auto& part : sum.parts) {
+    if (part->reporter == reporter) own->looked_at = std::min(part->time + rest, time);
+  }
   std::erase_if(sum.parts,
                 [this](const auto& part) { return part->reporter == reporter || time - part->time > kLife; });
   if (sum.parts.size() == kMostReporters) sum.parts.erase(sum.parts.begin());
-  sum.parts.push_back(std::make_shared<FolderReport>(*this));
+  sum.parts.push_back(own);
   for (const auto& part : sum.parts) {
     for (const auto& [name, given] : part->peers) {
       Peer& peer = sum.peers[name];
       for (size_t i = 0; i < kCounts.size(); ++i) peer.counts[i] += given.counts[i];
-      peer.repeated_names.insert(given.repeated_names.begin(), given.repeated_names.end());
       if (peer.oldest_unread.empty() || (!given.oldest_unread.empty() && given.oldest_unread < peer.oldest_unread))
         peer.oldest_unread = given.oldest_unread;
     }
     sum.problems.insert(sum.problems.end(), part->problems.begin(), part->problems.end());
   }
   return sum;
+}
+
+std::optional<Instant> FolderReport::knows_names_as_of(const std::string& peer) const {
+  Instant earliest = time;
+  for (const auto& part : parts) {
+    const auto given = part->peers.find(peer);
+    if (!part->looked_at || (given != part->peers.end() && !given->second.repeated_names)) return std::nullopt;
+    earliest = std::min(earliest, *part->looked_at);
+  }
+  return earliest;
+}
+
+bool FolderReport::repeats(const std::string& peer, const std::string& name) const {
+  return std::ranges::any_of(parts, [&](const auto& part) {
+    const auto given = part->peers.find(peer);
+    return given != part->peers.end() && given->second.repeated_names && given->second.repeated_names->contains(name);
+  });
 }
 
 FolderReport FolderReport::about(NodeId bank, const network::Network& network) const {
@@ -96,6 +121,17 @@ json::object FolderReport::view(Instant now) const {
   json::array texts;
   for (const Problem& problem : problems) texts.emplace_back(problem.text);
   return {{"age_ms", to_ms(now - time)}, {"peers", std::move(views)}, {"problems", std::move(texts)}};
+}
+
+FolderMark::FolderMark(const std::filesystem::path& data_dir) : path_(data_dir / "hot-folders") {
+  std::error_code unreadable;
+  is_set_ = std::make_shared<std::atomic<bool>>(std::filesystem::exists(path_, unreadable) || unreadable);
+}
+
+void FolderMark::set(Runtime& runtime) const {
+  if (is_set_->exchange(true)) return;
+  runtime.offload(
+      Work::kDisk, [path = path_, is_set = is_set_] { *is_set = replace_file(path, {}).has_value(); }, [] {});
 }
 
 }  // namespace relaymesh::gateway

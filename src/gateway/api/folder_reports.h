@@ -1,12 +1,15 @@
 #pragma once
 
+#include <atomic>
 #include <boost/json/object.hpp>
+#include <filesystem>
 #include <map>
 #include <memory>
 #include <optional>
 #include <set>
 
 #include "base/result.h"
+#include "base/runtime.h"
 #include "base/time.h"
 #include "network/network.h"
 
@@ -29,7 +32,8 @@ struct FolderReport {
     std::array<uint64_t, kCounts.size()> counts{};
     std::string oldest_unread;
     /// Of the files in `sending` that a later one of the same name follows, there or in the outbox.
-    std::set<std::string> repeated_names;
+    /// Nothing if the hot folders could not name them all, or are too old to.
+    std::optional<std::set<std::string>> repeated_names;
   };
 
   struct Problem {
@@ -39,6 +43,10 @@ struct FolderReport {
   };
 
   Instant time;
+  /// From the answer to the reporter's last report, to its look at the folders for this one.
+  Duration rest{};
+  /// That look was no earlier, however long the report then took to come. Nothing if there was no report before.
+  std::optional<Instant> looked_at;
   std::map<std::string, Peer> peers;
   std::vector<Problem> problems;
   /// Tells a standby's reports from the others. Hot folders of 0.7.0 or earlier give none.
@@ -52,6 +60,24 @@ struct FolderReport {
   /// Only what is known to be about that bank, since the caller may be limited to it.
   [[nodiscard]] FolderReport about(NodeId bank, const network::Network& network) const;
   [[nodiscard]] boost::json::object view(Instant now) const;
+  /// Of a sum: a time at which that peer's `repeated_names` were all that there were.
+  [[nodiscard]] std::optional<Instant> knows_names_as_of(const std::string& peer) const;
+  [[nodiscard]] bool repeats(const std::string& peer, const std::string& name) const;
+};
+
+/// Remembers across restarts that the bank has hot folders, so that silent ones do not pass for none. Copies share it.
+class FolderMark {
+ public:
+  /// Blocks.
+  explicit FolderMark(const std::filesystem::path& data_dir);
+
+  [[nodiscard]] bool is_set() const { return *is_set_; }
+  /// If the write fails, the next call tries again.
+  void set(Runtime& runtime) const;
+
+ private:
+  std::filesystem::path path_;
+  std::shared_ptr<std::atomic<bool>> is_set_;
 };
 
 }  // namespace relaymesh::gateway

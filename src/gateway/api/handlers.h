@@ -43,6 +43,8 @@ void put_member(const Call& call);
 void delete_member(const Call& call);
 
 // trace.cc
+/// Adds what the hot folders have said of later files of that name.
+void add_later_files(const Call& call, const ChannelId& to, const std::string& name, boost::json::object& view);
 void trace_batch(const Call& call, const ChannelId& channel, const std::string& id);
 
 // statements.cc

@@ -262,7 +262,9 @@ void list_sent(const Call& call, const ChannelId& to) {
   if (!page) return call.refuse(page.error());
   std::vector<std::string> ids;
   if (const auto id = call.request().parameter("id")) ids.emplace_back(*id);
-  call.answer_with_page(session_to(to), page_view(call, to, *page, ids), "accepted_through");
+  json::object view = page_view(call, to, *page, ids);
+  if (!ids.empty()) add_later_files(call, to, ids.front(), view);
+  call.answer_with_page(session_to(to), std::move(view), "accepted_through");
 }
 
 void look_up_sent(const Call& request, const ChannelId& to) {

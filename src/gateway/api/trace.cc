@@ -109,19 +109,19 @@ std::vector<std::string> remarks_on(const Trace& trace, const json::array& shown
 }
 
 /// Whether a file of that name follows the first on its way to the channel that was asked about, perhaps as no batch.
-bool later_file_waits(const Trace& trace) {
+json::object later_files(const Trace& trace) {
   const auto has_upload = [&](const TraceFindings& side) {
     return side.session.channel == trace.asked && side.has_later_upload;
   };
-  if (std::ranges::any_of(trace.sides, has_upload)) return true;
-  const std::optional<FolderReport>& folders = trace.call.api().folders;
-  const std::string peer = trace.call.gateway().names_of(trace.asked).label();
-  return folders && folders->peers.contains(peer) && folders->peers.at(peer).repeated_names.contains(trace.sought.text);
+  json::object view;
+  add_later_files(trace.call, trace.asked, trace.sought.text, view);
+  if (std::ranges::any_of(trace.sides, has_upload)) view["later_file_waits"] = true;
+  return view;
 }
 
 /// What the disk has under that name in the outbox that was asked about, while the gateway catches up.
 json::object unconfirmed_sending(const Trace& trace) {
-  json::object known{{"later_file_waits", later_file_waits(trace)}};
+  json::object known = later_files(trace);
   for (const TraceFindings& side : trace.sides) {
     if (side.session.channel == trace.asked && side.session.side == custody::Side::kOutbox && !side.latest_id.empty())
       known["latest_id"] = side.latest_id;
@@ -177,10 +177,11 @@ void answer_trace(const Trace& trace) {
   for (const TraceFindings::Batch* batch : batches) shown.push_back(batch->view);
   std::vector<std::string> warnings = gateway_problems(gateway);
   add_new(warnings, remarks_on(trace, shown));
-  trace.call.answer(200, {{"peer", gateway.name_of(trace.asked.peer)},
-                          {"batches", std::move(shown)},
-                          {"later_file_waits", later_file_waits(trace)},
-                          {"warnings", json::array(warnings.begin(), warnings.end())}});
+  json::object view{{"peer", gateway.name_of(trace.asked.peer)},
+                    {"batches", std::move(shown)},
+                    {"warnings", json::array(warnings.begin(), warnings.end())}};
+  for (const auto& [key, value] : later_files(trace)) view[key] = value;
+  trace.call.answer(200, std::move(view));
 }
 
 /// One side of one channel, as it is searched.
@@ -204,6 +205,15 @@ void finish_trace(Trace trace, std::vector<SideSearch> searches) {
 }
 
 }  // namespace
+
+void add_later_files(const Call& call, const ChannelId& to, const std::string& name, json::object& view) {
+  const std::optional<FolderReport>& folders = call.api().folders;
+  const std::string peer = call.gateway().names_of(to).label();
+  view["later_file_waits"] = folders && folders->repeats(peer, name);
+  if (!folders && !call.api().folder_mark.is_set()) return;
+  const std::optional<Instant> as_of = folders ? folders->knows_names_as_of(peer) : std::nullopt;
+  view["folders_seen_ms_ago"] = as_of ? json::value(to_ms(call.gateway().runtime().now() - *as_of)) : json::value();
+}
 
 void trace_batch(const Call& call, const ChannelId& channel, const std::string& id) {
   const std::optional<std::string_view> property = call.request().parameter("property");
