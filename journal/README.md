@@ -616,6 +616,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [After the recovery from a stolen operator's key, a bank was another firm for good](bugs/operator-key-recovery-strands-bank.md)
 - [Agreements raised the bill of a stoppable channel](bugs/agreements-raise-the-bill.md)
 - [An `in` bridge did not start where its machine's name did not resolve](bugs/bridge-resolves-its-host.md)
+- [An old disk with no agreement served a stopped payment of an ended channel](bugs/old-disk-shows-an-ended-channels-outcome.md)
 - [An `rm -r` that failed on a new file collected the unread files](bugs/failed-rm-collects-unread.md)
 - [An `rm -r` that is interrupted among the held files collects them](bugs/interrupted-rm-collects-held-files.md)
 - [An `rm -r` that lists the inbox between the moves of two held files collects the first](bugs/rm-lists-between-two-moves.md)

@@ -6,11 +6,11 @@
 
 **Cause.** The receiver [waited for an agreement](../start-catches-up.md#outcomes), which 0.7.0 never stored, and which no sender could now give.
 
-**Fix.** A disk that was caught up when the channel ended shows all, since no disk can have decided anything later. So does a disk with no agreement at all, which cannot tell what was in flight.
+**Fix.** A disk that was caught up when the channel ended shows all, since no disk can have decided anything later.
 Any other still withholds what is unconfirmed. Its refusal now says why, and names `statement from --through`, which lifts that for good.
 
-**Cost.** Out of the map, an old disk with no agreement can show an outcome that a later disk signed otherwise, as in 0.7.0. That is a backup by 0.7.0, or from before a channel's first receipt. Its batches are `awaited`, so no poll or collector takes them for new.
+**Cost.** A disk of 0.7.0 that missed the end [still holds its uncollected batches](old-disk-shows-an-ended-channels-outcome.md).
 
 **Wrong guess.** To show all whenever the channel has ended. A takeover's survivor would again call a payment with a receipt void.
 
-**Tests.** `UnheardOutcome.IsShownAfterARestartByTheDiskThatSawItsChannelEnd`, `UnheardOutcome.IsWithheldByADiskThatMissedTheEndUntilItsStaffHaveComparedReceipts` and `Stopping.ADiskWithNoAgreementAsFrom070ShowsAChannelThatEndedWhileItWasDown`.
+**Tests.** `UnheardOutcome.IsShownAfterARestartByTheDiskThatSawItsChannelEnd` and `UnheardOutcome.IsWithheldByADiskThatMissedTheEndUntilItsStaffHaveComparedReceipts`.

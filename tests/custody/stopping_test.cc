@@ -412,14 +412,24 @@ TEST_F(UnheardOutcome, IsShownAfterARestartByTheDiskThatSawItsChannelEnd) {
   EXPECT_EQ(value_of(get(2)).info.id, "pay");
 }
 
-TEST_F(Stopping, ADiskWithNoAgreementAsFrom070ShowsAChannelThatEndedWhileItWasDown) {
+TEST_F(Stopping, ADiskWithNoAgreementAsFrom070HoldsAChannelThatEndedWhileItWasDown) {
   channel->loses_statuses = true;
-  put("pay", 0s).value();
+  put_expiring("pay", 5s).value();
   time.run_for(1s);
   channel.reset();
-  kill(beta);
+  ASSERT_EQ(value_of(get(1)).info.id, "pay");
+  const SimulatedDisk::Image unheard = beta.disk.snapshot();
+  restart(beta, {});
+  time.run_for(10s);
+  connect();
+  ASSERT_EQ(fate_of("pay"), Fate::kInDoubt);
+  channel.reset();
   set_sessions({});
-  ASSERT_TRUE(start(beta));
+  restart(beta, unheard);
+  EXPECT_THAT(get(1), IsRefused(kCatchingUp));
+  EXPECT_THAT(beta->proof(from_alpha, 1), IsRefused(kCatchingUp));
+  ASSERT_TRUE(
+      await<std::string>([&](auto reply) { beta->final_statement(from_alpha, custody::Side::kInbox, 1, reply); }));
   EXPECT_EQ(value_of(get(1)).info.id, "pay");
   EXPECT_TRUE(collect(1));
 }

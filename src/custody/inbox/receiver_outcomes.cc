@@ -20,9 +20,8 @@ uint64_t Receiver::showable() const {
   const bool is_disputable = sure < std::min(durable_, disputable_through_.value_or(kMaxSeq));
   if (!is_disputable || book_.label_format() < kStoppableLabels) return durable_;
   if (!is_stopped() || forked()) return sure;
-  // No agreement can come. No disk has decided anything since the one that saw the end. One with no agreement at all,
-  // as from 0.7.0, cannot tell what was in flight from what has long had a receipt.
-  return has_seen_its_end() || book_.agreed() == 0 ? durable_ : sure;
+  // No agreement can come. But no disk has decided anything since the one that saw the end.
+  return has_seen_its_end() ? durable_ : sure;
 }
 
 void Receiver::vouch_for_outcomes() {
