@@ -266,6 +266,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 
 - ["The group can lose any one site" was false](bugs/can-lose-a-site-is-false.md)
 - [A `422` came before a silence had lasted 10 s](bugs/forgery-counts-as-silence.md)
+- [A bundle hid a lost disk's receipts, and sealed a misspelt channel as empty](bugs/bundle-hides-what-it-lacks.md)
 - [A `PUT` with no length was an empty batch](bugs/put-with-no-length.md)
 - [A `chmod -R` after a `cp -a` reordered marked files](bugs/chmod-after-cp-a-reorders.md)
 - [A `chmod -R` beside a busy writer reordered marked files](bugs/chmod-job-reorders-marked-files.md)
@@ -616,6 +617,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [After the recovery from a stolen operator's key, a bank was another firm for good](bugs/operator-key-recovery-strands-bank.md)
 - [Agreements raised the bill of a stoppable channel](bugs/agreements-raise-the-bill.md)
 - [An `in` bridge did not start where its machine's name did not resolve](bugs/bridge-resolves-its-host.md)
+- [An inbox at `max_names` took 1,100 bytes of its vault for each batch](bugs/names-at-their-limit-bloat-the-vault.md)
 - [An old disk with no agreement served a stopped payment of an ended channel](bugs/old-disk-shows-an-ended-channels-outcome.md)
 - [An `rm -r` that failed on a new file collected the unread files](bugs/failed-rm-collects-unread.md)
 - [An `rm -r` that is interrupted among the held files collects them](bugs/interrupted-rm-collects-held-files.md)
@@ -765,6 +767,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Overload could raise the bill](bugs/overload-thins-and-names.md)
 - [Peers that seldom send gave a bank workers](bugs/workers-for-peers-that-seldom-send.md)
 - [Read files came again if their emptied folder was tidied away](bugs/tidy-doubles-read-files.md)
+- [Receipts that list every void batch made `bundle export` fail](bugs/receipts-list-every-void-batch.md)
 - [Relays that spoil some answers could put off a refusal for ever](bugs/flippers-put-off-the-refusal.md)
 - [Relays that started with no network in a key rotation kept batches refused for 2.9 s](bugs/dials-try-keys-slowly.md)
 - [Relays that were only starved were named](bugs/starved-relays-named.md)

@@ -60,6 +60,7 @@ Result<WrittenBundle> write_bundle(bank::Client& client, const custody::BundleHe
                   io::percent_encode(header.scope.id), io::percent_encode(header.scope.first_day),
                   io::percent_encode(header.scope.last_day));
   WrittenBundle written;
+  bool knows_channel = false;
   for (const std::string& peer : peers) {
     for (const char* direction : {"sent", "received"}) {
       std::string after;
@@ -71,10 +72,15 @@ Result<WrittenBundle> write_bundle(bank::Client& client, const custody::BundleHe
         if (!write_all(file, as_bytes(bank::text_at(page, "/lines")))) return cannot("write", path);
         written.receipts += bank::count_at(page, "/receipts");
         written.by_name &= bank::flag_at(page, "/by_name");
+        knows_channel |= !bank::flag_at(page, "/unknown_channel");
         if (bank::flag_at(page, "/may_lack_some")) written.unsure.insert(peer);
         after = bank::text_at(page, "/next");
       } while (!after.empty());
     }
+  }
+  if (!knows_channel && written.receipts == 0) {
+    return fail("this gateway knows of no channel {:?} with {}, now or in the past: check its spelling",
+                header.scope.channel, header.peer.empty() ? "any bank" : header.peer);
   }
   if (::fsync(file.get()) != 0) return cannot("write", path);
   RM_TRY(bank::check_written(file, path));
@@ -123,8 +129,8 @@ void print_report(const custody::BundleReport& report) {
   fmt::print("The receipts that {} held{}{}{}{}{}:\n", report.header.bank, part("with", report.header.peer),
              part("in channel", scope.channel), part(report.header.by_name ? "named" : "with the id", scope.id),
              part("from", scope.first_day), part("through", scope.last_day));
-  const std::string doubt = fmt::format(". The gateway had yet to catch up{}, so it may lack some",
-                                        report.header.by_name ? ", or no longer held all their receipts" : "");
+  const std::string_view doubt =
+      ". The gateway had yet to catch up, or no longer held all their receipts, so it may lack some";
   if (report.sessions.empty()) fmt::print("  None.\n");
   for (const custody::BundleReport::Session& session : report.sessions) {
     fmt::print("  {} to {}{}: {}", session.from, session.to, part("in channel", session.channel), session.receipts);

@@ -30,6 +30,22 @@ Fate fate_in(const StoppedRanges& ranges, uint64_t seq) {
   return range != ranges.end() && range->first <= seq ? range->fate : Fate::kStored;
 }
 
+size_t ranges_after(const StoppedRanges& ranges, uint64_t seq) {
+  return ranges.end() - std::ranges::upper_bound(ranges, seq, {}, &StoppedRange::last);
+}
+
+StoppedRanges clip(const StoppedRanges& ranges, uint64_t after, uint64_t through) {
+  const auto first = std::ranges::upper_bound(ranges, after, {}, &StoppedRange::last);
+  const auto end = std::ranges::upper_bound(ranges, through, {}, &StoppedRange::first);
+  if (after >= through || first >= end) return {};
+  StoppedRanges part(first, end);
+  part.back().count -= part.back().last() - std::min(part.back().last(), through);
+  const uint64_t passed = std::max(part.front().first, after + 1) - part.front().first;
+  part.front().first += passed;
+  part.front().count -= passed;
+  return part;
+}
+
 Stops stops_after(Stops before, const StoppedRanges& ranges) {
   for (const StoppedRange& range : ranges) {
     for (uint64_t seq = range.first; seq <= range.last(); ++seq) before = before.then(seq, range.fate);

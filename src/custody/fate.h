@@ -52,6 +52,10 @@ using StoppedRanges = std::vector<StoppedRange>;
 /// Adds a range that follows them all, as a part of the last if it can be.
 void extend(StoppedRanges& ranges, const StoppedRange& next);
 Fate fate_in(const StoppedRanges& ranges, uint64_t seq);
+/// What they have of the batches in (after, through].
+StoppedRanges clip(const StoppedRanges& ranges, uint64_t after, uint64_t through = UINT64_MAX);
+/// How many of them end past that batch.
+size_t ranges_after(const StoppedRanges& ranges, uint64_t seq);
 /// It takes a hash for each batch.
 Stops stops_after(Stops before, const StoppedRanges& ranges);
 

@@ -7,7 +7,6 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from known_bug import known_bug
 from nodes import run
 from plain_mesh import CaseTest, star
 from waiting import awaited, day
@@ -44,7 +43,6 @@ class AuditsTest(CaseTest):
         logged = Counter(batch["id"] for line in lines for batch in line.get("batches", []))
         self.assertEqual([batch for batch in accepted if logged[batch] != 1], [])
 
-    @known_bug("no seal says that receipts are missing")
     def test_the_bundle_of_a_period_says_that_a_lost_disk_took_some_of_its_receipts(self) -> None:
         """They had passed into the receiver's vault."""
         mesh, first_day, bundle = self.mesh(), day(), self.folder() / "b.bundle"
@@ -66,7 +64,6 @@ class AuditsTest(CaseTest):
             self.assertTrue(is_whole or any(line.get("catching_up") for line in lines),
                             "no seal says that receipts are missing")
 
-    @known_bug("an empty bundle is sealed, with no warning")
     def test_no_bundle_of_a_misspelt_channel_proves_that_nothing_was_sent(self) -> None:
         mesh, bundle = self.mesh(terms={"channels": "pay"}).start(), self.folder() / "a.bundle"
         mesh["a"].channel("b", "pay").deliver("payment")

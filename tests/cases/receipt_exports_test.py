@@ -1,6 +1,6 @@
 """docs/banks/auditing.md: a bank can export its receipts, however many of its payments were void."""
 
-from channel import PAYMENT, Channel, expiring_in
+from channel import PAYMENT, Channel, expiring_in, insist
 from known_bug import known_bug
 from nodes import Node, run
 from plain_mesh import STOPPABLE, CaseTest
@@ -15,10 +15,12 @@ def submit_payments(pay: Channel, thousands: int, void_one_in: int) -> None:
 
 class ReceiptExportsTest(CaseTest):
     def assert_exports(self, gateway: Node) -> None:
-        exported = gateway.command("bundle", "export", "--peer", "b", "-o", self.folder() / "a.bundle")
+        bundle = self.folder() / "a.bundle"
+        exported = gateway.command("bundle", "export", "--peer", "b", "-o", bundle)
         self.assertEqual(exported.returncode, 0, exported.stderr)
+        self.assertLess(bundle.stat().st_size, 64 << 20)
+        self.assertLess(len(gateway.channel("b", "pay").request("GET", "receipts/b").body), 4 << 20)
 
-    @known_bug("the answer is longer than")
     def test_receipts_can_be_exported_after_an_outage_in_which_many_payments_expired(self) -> None:
         """Each receipt lists the void batches between it and a signed head. Slow syncs make sure that heads are few."""
         mesh = self.mesh(terms=STOPPABLE).start()
@@ -34,13 +36,12 @@ class ReceiptExportsTest(CaseTest):
         pay.deliver("last")
         self.assert_exports(mesh["a"])
 
-    @known_bug("the answer is longer than")
-    def test_receipts_can_be_exported_after_the_peers_key_is_revoked(self) -> None:
+    def revoke_after_void_payments(self, thousands: int) -> Node:
         """Each older receipt is then proved under the newest head, past every void batch that came after it."""
         mesh = self.mesh(terms=STOPPABLE).start()
         pay, enrolment = mesh["a"].channel("b", "pay"), mesh.enrolments["b"]
         pay.deliver("first")
-        submit_payments(pay, 8, void_one_in=2)
+        submit_payments(pay, thousands, void_one_in=2)
         pay.deliver("before")
         old, new = enrolment[1], run("key", "new", mesh["b"].key, check=True).stdout.split()[-1]
         mesh["b"].restart()
@@ -48,4 +49,18 @@ class ReceiptExportsTest(CaseTest):
             enrolment[1:] = keys
             mesh.publish()
         pay.deliver("last")
-        self.assert_exports(mesh["a"])
+        return mesh["a"]
+
+    def test_receipts_can_be_exported_after_the_peers_key_is_revoked(self) -> None:
+        self.assert_exports(self.revoke_after_void_payments(8))
+
+    @known_bug("each receipt lists the later void batches")
+    def test_the_answer_to_a_list_stays_small_after_the_peers_key_is_revoked(self) -> None:
+        pay = self.revoke_after_void_payments(2).channel("b", "pay")
+        pay.await_comparison()
+        sent = pay.request("GET", "outbox/b", after=1).json()["batches"]
+        body = b"".join(f"--edge\r\nBatch-Id: {batch['id']}\r\nBatch-Expires: {batch['expires_at']}\r\n\r\n".encode()
+                        + PAYMENT + b"\r\n" for batch in sent[1:400:2]) + b"--edge--\r\n"
+        headers = {"Content-Type": "multipart/mixed; boundary=edge"}
+        answer = insist(lambda: pay.request("POST", "outbox/b", body, headers), 200)
+        self.assertLess(len(answer.body), 4 << 20, "each receipt lists the later void batches")

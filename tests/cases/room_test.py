@@ -13,7 +13,6 @@ RESERVE = 128 * MIB
 
 
 class RoomTest(CaseTest):
-    @known_bug("bytes for each receipt")
     def test_an_inbox_at_its_limit_of_names_keeps_small_receipts(self) -> None:
         """The manual gives 680 bytes for a receipt that travels alone, and 60 for one in a stream."""
         mesh, batches = self.mesh(), 30_000

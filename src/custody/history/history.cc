@@ -75,13 +75,23 @@ Read<Stops> History::stops(uint64_t seq) const {
 }
 
 Read<StoppedRanges> History::stopped(uint64_t after, uint64_t through) const {
-  StoppedRanges ranges;
+  constexpr uint64_t kLongWay = 4096;
   RM_ASSIGN(const Stops latest, stops(std::max(through, base_.seq)));
+  const uint64_t start = after;
+  const bool is_long = after + kLongWay < latest.last;
+  StoppedRanges ranges;
+  if (const LastStopped& known = last_stopped_; is_long && known.after <= after && after < known.end.last &&
+                                                has(known.end.last) && stops(known.end.last) == known.end) {
+    ranges = clip(known.ranges, after, latest.last);
+    if (latest.last <= known.end.last) return ranges;
+    after = known.end.last;
+  }
   while (after < latest.last && after < through) {
     RM_ASSIGN(const auto chain, chain_with(after + 1));
     const uint64_t end = std::min(latest.last, after < archived() ? page_at(after + 1)->last() : last());
     for (const StoppedRange& range : chain->stopped(std::exchange(after, end), end)) extend(ranges, range);
   }
+  if (is_long) last_stopped_ = {start, latest, ranges};
   return ranges;
 }
 

@@ -164,6 +164,14 @@ class History {
     std::vector<ProofStep> steps;
   };
   mutable LastProof last_proof_;
+  /// So do their lists of stopped batches, which may take every page to make. This is the last list that was long.
+  struct LastStopped {
+    uint64_t after = 0;
+    /// Where it ends. They stand for the whole list, so it is good for as long as the chain has them.
+    Stops end;
+    StoppedRanges ranges;
+  };
+  mutable LastStopped last_stopped_;
   Lifetime drafts_;
 };
 

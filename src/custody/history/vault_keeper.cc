@@ -101,11 +101,13 @@ void VaultKeeper::read(ReceiptCursor after, const ReceiptFilter& filter, uint64_
                        Reply<ReceiptPage> reply) const {
   const Vault& vault = book_->vault();
   if (const Read<void>& whole = vault.check_whole(); !whole) return reply(tl::unexpected(whole.error()));
+  auto closed = std::ranges::upper_bound(vault.volumes(), after, {}, &Volume::end);
+  // A volume also tells of the gap before it, which may be in the period though none of its own receipts is.
   const auto is_wanted = [&](const Volume& volume) {
-    return volume.end() > after && filter.meets(volume.earliest, volume.latest);
+    const SigningTime since = closed == vault.volumes().begin() ? SigningTime() : std::prev(closed)->latest;
+    return volume.end() > after && filter.meets(std::min(since, volume.earliest), volume.latest);
   };
-  const auto closed = std::find_if(std::ranges::upper_bound(vault.volumes(), after, {}, &Volume::end),
-                                   vault.volumes().end(), is_wanted);
+  while (closed != vault.volumes().end() && !is_wanted(*closed)) ++closed;
   const bool is_open = closed == vault.volumes().end();
   if (is_open && (vault.open_bytes().empty() || !is_wanted(vault.open_volume())))
     return reply(read_kept(after, filter, signed_through));
@@ -128,7 +130,12 @@ Outcome<ReceiptPage> VaultKeeper::read_kept(ReceiptCursor after, const ReceiptFi
     RM_ASSIGN(RunReceipts read, sensible(read_runs(run.bytes, after.seq, {after.seq, filter}), run.last));
     if (run.last > after.seq) page = page_of(std::move(read), {after.era, run.last});
   }
-  page.has_gap = book_->vault().lacks_before(base) > 0;
+  if (const Vault& vault = book_->vault(); vault.lacks_before(base) > 0) {
+    RM_ASSIGN(const std::optional<SignedHead> next, book_->head_over(base + 1));
+    const SigningTime since = vault.open_bytes().empty() && !vault.volumes().empty() ? vault.volumes().back().latest
+                                                                                     : vault.open_volume().latest;
+    page.has_gap = filter.meets(since, next ? next->stored.time : SigningTime::max());
+  }
   return page;
 }
 

@@ -710,10 +710,13 @@ void Outbox::receipts(uint64_t after, const Deadline& deadline, Reply<std::vecto
   std::vector<Receipt> page;
   after = std::clamp(after, sender_.forgotten(), kMaxSeq);
   const uint64_t through = knows_names() ? std::min(sender_.receipted(), after + kMaxPageBatches) : 0;
-  for (uint64_t seq = after + 1; seq <= through; ++seq) {
+  // Each takes about 50 bytes of the answer.
+  constexpr size_t kMostRangesInPage = 32 * kMaxPageBatches;
+  size_t ranges = 0;
+  for (uint64_t seq = after + 1; seq <= through && ranges < kMostRangesInPage; ++seq) {
     Read<std::optional<Receipt>> read = sender_.notary().receipt(seq);
     if (!read) return reply(tl::unexpected(read.error()));
-    if (std::optional<Receipt>& receipt = *read) page.push_back(std::move(*receipt));
+    if (std::optional<Receipt>& receipt = *read) ranges += page.emplace_back(std::move(*receipt)).stopped.size();
   }
   if (!page.empty()) return reply(std::move(page));
   const Outcome<void> open = check_current(after + 1);

@@ -138,8 +138,8 @@ class Verifier {
     RM_ASSIGN(const Receipt receipt, parse_receipt(line_));
     if (receipt.from != session.from || receipt.to != session.to)
       return fail("this receipt is out of place, among those from {} to {}", session.from, session.to);
-    if (const Status sound = verify_fate(receipt, map_); !sound) {
-      RM_TRY(verify_fate(receipt, forgiving_map_));
+    if (const Status sound = series_.verify_fate(receipt, map_); !sound) {
+      RM_TRY(series_.verify_fate(receipt, forgiving_map_));
       note_revoked(sound.error().message);
     }
     if (receipt.channel != session.channel) {
@@ -194,6 +194,7 @@ class Verifier {
   network::Map map_;
   /// Tells a signature under a revoked key from one that nobody made.
   network::Map forgiving_map_;
+  ReceiptSeries series_;
   BundleReport report_;
 };
 

@@ -44,8 +44,8 @@ struct Seal {
   /// Empty on a session's first page, and on its last.
   std::string after;
   std::string next;
-  /// It had not compared chains with the peer since it started, so it may be on an old disk. Or the scope has an id,
-  /// and the gateway lacks the receipts of some batches, which may have had it.
+  /// It had not compared chains with the peer since it started, so it may be on an old disk. Or it lacks the
+  /// receipts of some batches, which may be in the scope.
   bool catching_up = false;
 };
 

@@ -72,6 +72,14 @@ bool Notary::is_genuine(const Head& head, const SignedHead& signatures) const {
 }
 
 Read<std::optional<Receipt>> Notary::receipt(uint64_t seq, uint64_t through) const {
+  Read<std::optional<Receipt>> receipt = bare_receipt(seq, through);
+  if (receipt && *receipt) {
+    RM_ASSIGN((*receipt)->stopped, book_.chain().stopped(seq - 1, (*receipt)->head_seq));
+  }
+  return receipt;
+}
+
+Read<std::optional<Receipt>> Notary::bare_receipt(uint64_t seq, uint64_t through) const {
   const History& chain = book_.chain();
   RM_ASSIGN(const std::optional<SignedHead> first, chain.head_over(seq));
   if (!first || first->seq > through) return std::nullopt;
@@ -93,7 +101,6 @@ Read<std::optional<Receipt>> Notary::receipt(uint64_t seq, uint64_t through) con
   RM_ASSIGN(const EntryPtr entry, chain.at(seq));
   RM_ASSIGN(std::vector<ProofStep> proof, chain.prove(seq, head->seq));
   RM_ASSIGN(const Stops earlier_stops, chain.stops(seq - 1));
-  RM_ASSIGN(StoppedRanges stopped, chain.stopped(seq - 1, head->seq));
   return Receipt{.from = std::string(said.from),
                  .to = std::string(said.to),
                  .id = entry->label.id,
@@ -110,8 +117,7 @@ Read<std::optional<Receipt>> Notary::receipt(uint64_t seq, uint64_t through) con
                  .first_stored_at = first_stored_at,
                  .channel = book_.channel(),
                  .details = entry->label.details,
-                 .earlier_stops = earlier_stops,
-                 .stopped = std::move(stopped)};
+                 .earlier_stops = earlier_stops};
 }
 
 }  // namespace relaymesh::custody

@@ -40,6 +40,8 @@ class Notary {
 
   /// Nothing unless a signed head covers the batch. None past `through` is used.
   [[nodiscard]] Read<std::optional<Receipt>> receipt(uint64_t seq, uint64_t through = kMaxSeq) const;
+  /// The same without `stopped`, whose cost has no bound.
+  [[nodiscard]] Read<std::optional<Receipt>> bare_receipt(uint64_t seq, uint64_t through) const;
 
  private:
   [[nodiscard]] const crypto::Identity& key() const { return context_.credentials.current(*context_.map); }

@@ -22,6 +22,8 @@ constexpr uint64_t kChannelVersion = 3;
 constexpr uint64_t kVersionWithStops = 4;
 /// Each takes a hash to check.
 constexpr uint64_t kMostStoppedInReceipt = 20'000'000;
+/// In place of the ranges of an abridged receipt.
+constexpr std::string_view kAsBefore = "as_before";
 
 Result<std::string> text_in(const json::object& object, std::string_view key) {
   const json::value* value = object.if_contains(key);
@@ -103,33 +105,56 @@ Status check_plain_words(const json::object& object, const Receipt& receipt) {
   return {};
 }
 
-json::object exceptions_of(const Receipt& receipt) {
-  json::array ranges;
-  for (const auto& [first, count, fate] : receipt.stopped)
-    ranges.push_back({{"first", first}, {"count", count}, {"outcome", name_of(fate)}});
-  return {{"last", receipt.earlier_stops.last}, {"hash", to_hex(receipt.earlier_stops.hash)}, {"ranges", ranges}};
+void append_exceptions(std::string& text, const Receipt& receipt) {
+  const auto out = std::back_inserter(text);
+  const auto& [last, hash] = receipt.earlier_stops;
+  fmt::format_to(out, R"({{"last":{},"hash":"{}","ranges":)", last, to_hex(hash));
+  if (receipt.is_abridged) return void(fmt::format_to(out, R"("{}"}})", kAsBefore));
+  text += '[';
+  for (const auto& [first, count, fate] : receipt.stopped) {
+    text.append(R"({"first":)").append(fmt::format_int(first).c_str());
+    text.append(R"(,"count":)").append(fmt::format_int(count).c_str());
+    text.append(R"(,"outcome":")").append(name_of(fate)).append(R"("},)");
+  }
+  if (!receipt.stopped.empty()) text.pop_back();
+  text.append("]}");
+}
+
+Result<Fate> outcome_in(const json::object& object) {
+  RM_ASSIGN(const std::string outcome, text_in(object, "outcome"));
+  const Fate fate = outcome == name_of(Fate::kVoid) ? Fate::kVoid : Fate::kInDoubt;
+  if (outcome != name_of(fate)) return fail("the receipt has the unknown outcome {:?}", outcome);
+  return fate;
 }
 
 Status read_exceptions(const json::object& object, Receipt& receipt) {
   const json::object* given = object.contains("exceptions") ? object.at("exceptions").if_object() : nullptr;
   const json::array* ranges = given != nullptr && given->contains("ranges") ? given->at("ranges").if_array() : nullptr;
-  if (ranges == nullptr) return fail(R"(the receipt has no "exceptions" with a list "ranges")");
+  receipt.is_abridged = given != nullptr && ranges == nullptr && text_in(*given, "ranges") == kAsBefore;
+  if (ranges == nullptr && !receipt.is_abridged) return fail(R"(the receipt has no "exceptions" with a list "ranges")");
   RM_ASSIGN(receipt.earlier_stops.last, number_in(*given, "last"));
   RM_ASSIGN(receipt.earlier_stops.hash, hex_in<32>(*given, "hash"));
+  if (ranges == nullptr) {
+    if (!object.contains("outcome")) return {};
+    return outcome_in(object).map([&](Fate fate) { receipt.stopped = {{receipt.seq, 1, fate}}; });
+  }
   for (const json::value& one : *ranges) {
     if (!one.is_object()) return fail("one of the receipt's \"ranges\" is not an object");
     StoppedRange& range = receipt.stopped.emplace_back();
     RM_ASSIGN(range.first, number_in(one.get_object(), "first"));
     RM_ASSIGN(range.count, number_in(one.get_object(), "count"));
-    RM_ASSIGN(const std::string outcome, text_in(one.get_object(), "outcome"));
-    range.fate = outcome == name_of(Fate::kVoid) ? Fate::kVoid : Fate::kInDoubt;
-    if (outcome != name_of(range.fate)) return fail("the receipt has the unknown outcome {:?}", outcome);
+    RM_ASSIGN(range.fate, outcome_in(one.get_object()));
   }
   return {};
 }
 
 /// The ranges must show all that was stopped from the batch to the head, or the batch itself could be among the rest.
-Result<Stops> stops_at_head(const Receipt& receipt) {
+Result<Stops> hash_stops(const Receipt& receipt) {
+  if (receipt.is_abridged) {
+    return fail(
+        "the receipt's \"exceptions\" are on an earlier line of its bundle. Verify the whole bundle, or export this "
+        "receipt alone with --id");
+  }
   uint64_t last = receipt.earlier_stops.last;
   uint64_t count = 0;
   bool is_sound = last < receipt.seq;
@@ -155,7 +180,7 @@ Status check_details(const Receipt& receipt, size_t own_steps) {
 }
 
 uint64_t version_of(const Receipt& receipt) {
-  if (receipt.earlier_stops.last > 0 || !receipt.stopped.empty()) return kVersionWithStops;
+  if (receipt.earlier_stops.last > 0 || !receipt.stopped.empty() || receipt.is_abridged) return kVersionWithStops;
   return !receipt.sent ? kOldVersion : receipt.channel.empty() ? kVersion : kChannelVersion;
 }
 
@@ -243,7 +268,7 @@ void append_json(std::string& text, const Receipt& receipt) {
   if (!receipt.details.more.empty()) {
     for (const auto& [key, value] : plain_words(receipt)) name(key) += json::serialize(value);
   }
-  if (version_of(receipt) == kVersionWithStops) name("exceptions") += json::serialize(exceptions_of(receipt));
+  if (version_of(receipt) == kVersionWithStops) append_exceptions(name("exceptions"), receipt);
   if (receipt.sent) {
     hex("other_links", receipt.other_links);
     time("stored_at", receipt.stored.time);
@@ -330,6 +355,28 @@ Status verify(const Receipt& receipt, const network::Map& map) {
 }
 
 Status verify_fate(const Receipt& receipt, const network::Map& map) {
+  return ReceiptSeries().verify_fate(receipt, map);
+}
+
+bool ReceiptSeries::reaches(const Receipt& receipt) {
+  if (receipt.head_seq != head_seq_ || receipt.seq <= after_ || receipt.seq > head_seq_) return false;
+  before_ = stops_after(before_, clip(ranges_, after_, receipt.seq - 1));
+  after_ = receipt.seq - 1;
+  return before_ == receipt.earlier_stops &&
+         receipt.stopped == clip(ranges_, after_, receipt.is_abridged ? receipt.seq : head_seq_);
+}
+
+Result<Stops> ReceiptSeries::stops_at_head(const Receipt& receipt) {
+  if (reaches(receipt)) return at_head_;
+  RM_ASSIGN(at_head_, hash_stops(receipt));
+  after_ = receipt.earlier_stops.last;
+  head_seq_ = receipt.head_seq;
+  before_ = receipt.earlier_stops;
+  ranges_ = receipt.stopped;
+  return at_head_;
+}
+
+Status ReceiptSeries::verify_fate(const Receipt& receipt, const network::Map& map) {
   crypto::Digest hash = batch_digest(receipt.seq, {receipt.id, receipt.bytes, receipt.sha256, receipt.name});
   // The batch's own link is made of the steps before the first hash on the right.
   auto step = receipt.proof.begin();

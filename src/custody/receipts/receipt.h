@@ -12,6 +12,9 @@ struct ProofStep {
   crypto::Digest hash{};
 };
 
+/// A page of the archive, and a run, give a longer list of stopped batches only once for each head.
+inline constexpr size_t kMostRepeatedRanges = 128;
+
 /// The sending bank's signed word that it sent a batch, and the receiving bank's that it stored it.
 /// If the batch was stopped, the same document is the proof of that, and no receipt.
 struct Receipt {
@@ -39,6 +42,8 @@ struct Receipt {
   /// Before this batch, and then all from it through the head.
   Stops earlier_stops;
   StoppedRanges stopped;
+  /// Only in a page of the archive: `stopped` has no batch but this one. An earlier receipt there lists them all.
+  bool is_abridged = false;
 
   [[nodiscard]] Fate fate() const { return fate_in(stopped, seq); }
   [[nodiscard]] BatchInfo info() const { return {seq, id, bytes, sha256, chain, name, details, fate()}; }
@@ -64,7 +69,24 @@ std::optional<SigningTime> parse_rfc3339(std::string_view text);
 
 /// Needs no gateway. Accepts keys that were retired since. If a revoked key signed it, it fails and says so.
 Status verify_fate(const Receipt& receipt, const network::Map& map);
-/// The same, and it fails unless the batch was stored.
+/// The same for one of a series, whose list of stopped batches may be that of the last one, and is then hashed once.
+class ReceiptSeries {
+ public:
+  Status verify_fate(const Receipt& receipt, const network::Map& map);
+
+ private:
+  Result<Stops> stops_at_head(const Receipt& receipt);
+  /// Whether the list in hand goes on with what that receipt says.
+  bool reaches(const Receipt& receipt);
+
+  /// The list in hand has all the stopped batches in (`after_`, `head_seq_`], and `before_` stands for the others.
+  uint64_t after_ = 0;
+  uint64_t head_seq_ = 0;
+  Stops before_;
+  StoppedRanges ranges_;
+  Stops at_head_;
+};
+/// As `verify_fate`, and it fails unless the batch was stored.
 Status verify(const Receipt& receipt, const network::Map& map);
 /// In words, for a batch that is stopped. `to` is its receiver.
 std::string describe_stop(Fate fate, std::string_view to);

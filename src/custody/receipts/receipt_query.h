@@ -31,7 +31,7 @@ struct ReceiptPage {
   std::vector<Receipt> receipts;
   /// Nothing on the last page.
   std::optional<ReceiptCursor> next;
-  /// Just before these, or among them, are batches whose receipts this disk does not have.
+  /// Just before these, or among them, are batches that may be of the period, and whose receipts this disk lacks.
   bool has_gap = false;
 };
 

@@ -16,6 +16,8 @@ struct Span {
   SignedHead first_head;
   /// It starts after the last batch.
   Receipt proof;
+  /// The stopped batches from there to the proof's head, and perhaps some before. Null if there are none.
+  std::shared_ptr<const StoppedRanges> onward;
 };
 
 void write_head(Writer& writer, const SignedHead& head) {
@@ -45,7 +47,9 @@ Receipt read_proof(Reader& reader) {
   return receipt;
 }
 
-Receipt receipt_of(const Chain& chain, uint64_t seq, const Span& span) {
+/// `stopped` are the chain's. `previous` is the receipt before this one in its page, if there is one.
+Receipt receipt_of(const Chain& chain, const StoppedRanges& stopped, uint64_t seq, const Span& span,
+                   const Receipt* previous) {
   Receipt receipt = span.proof;
   const Entry& entry = chain.at(seq);
   receipt.id = entry.label.id;
@@ -56,8 +60,14 @@ Receipt receipt_of(const Chain& chain, uint64_t seq, const Span& span) {
   receipt.sha256 = entry.label.sha256;
   receipt.chain = entry.chain;
   receipt.earlier_stops = chain.stops(seq - 1);
-  receipt.stopped = chain.stopped(seq - 1, span.last);
-  for (const StoppedRange& range : span.proof.stopped) extend(receipt.stopped, range);
+  const size_t ranges = ranges_after(stopped, seq - 1) - ranges_after(stopped, span.last) +
+                        (span.onward ? ranges_after(*span.onward, span.last) : 0);
+  receipt.is_abridged = ranges > kMostRepeatedRanges && previous != nullptr && previous->seq < seq &&
+                        previous->head_seq == receipt.head_seq && previous->stored == receipt.stored;
+  receipt.stopped = clip(stopped, seq - 1, receipt.is_abridged ? seq : span.last);
+  if (span.onward && !receipt.is_abridged) {
+    for (const StoppedRange& range : clip(*span.onward, span.last)) extend(receipt.stopped, range);
+  }
   const std::vector<ProofStep> first_steps = chain.prove(seq, span.last);
   receipt.proof.insert(receipt.proof.begin(), first_steps.begin(), first_steps.end());
   return receipt;
@@ -88,14 +98,24 @@ std::vector<Span> read_spans(Reader& reader, uint64_t start, std::vector<Collect
     }
     while (tag == kStoppedTag && value.remaining() > 0 && value.require(value.ok() && !spans.empty())) {
       Span& span = spans[value.varint(spans.size() - 1)];
-      span.proof.stopped = read_ranges(value, span.last, span.proof.head_seq);
+      span.onward = std::make_shared<StoppedRanges>(read_ranges(value, span.last, span.proof.head_seq));
     }
   });
+  for (size_t i = 1; i < spans.size(); ++i) {
+    if (!spans[i].onward && spans[i].proof.head_seq == spans[i - 1].proof.head_seq)
+      spans[i].onward = spans[i - 1].onward;
+  }
   return spans;
 }
 
-/// Returns the number of its last batch.
-uint64_t read_run(Reader& reader, const Checkpoint& start, const RunQuery& query, std::vector<Receipt>& receipts) {
+/// Where a run ends, and when its first and last receipts were filed.
+struct RunExtent {
+  uint64_t last = 0;
+  SigningTime begins = SigningTime::max();
+  SigningTime ends;
+};
+
+RunExtent read_run(Reader& reader, const Checkpoint& start, const RunQuery& query, std::vector<Receipt>& receipts) {
   const ReceiptFilter& filter = query.filter;
   const auto is_wanted = [sought = Sought(filter.id, filter.property)](const Label& label) {
     return sought.text.empty() || sought.matches(label);
@@ -104,19 +124,23 @@ uint64_t read_run(Reader& reader, const Checkpoint& start, const RunQuery& query
   std::vector<Collection> collections;
   const std::vector<Span> spans =
       read_spans(reader, start.seq, collections, [&](Label label) { labels.push_back(std::move(label)); });
+  if (spans.empty()) return {start.seq};
+  const RunExtent extent{spans.back().last, spans.front().proof.filed_at(), spans.back().proof.filed_at()};
   // The hashes are most of the work.
-  if (std::ranges::none_of(labels, is_wanted)) return start.seq + labels.size();
+  if (std::ranges::none_of(labels, is_wanted)) return extent;
   Chain chain(start);
   for (Label& label : labels) chain.append(std::move(label));
+  const StoppedRanges stopped = chain.stopped(start.seq, chain.last());
   uint64_t before = start.seq;
   for (const Span& span : spans) {
     const uint64_t first = std::max(std::exchange(before, span.last), query.after) + 1;
     if (!filter.meets(span.proof.filed_at(), span.proof.filed_at())) continue;
     for (uint64_t seq = first; seq <= span.last && receipts.size() < query.most; ++seq) {
-      if (is_wanted(chain.at(seq).label)) receipts.push_back(receipt_of(chain, seq, span));
+      if (!is_wanted(chain.at(seq).label)) continue;
+      receipts.push_back(receipt_of(chain, stopped, seq, span, receipts.empty() ? nullptr : &receipts.back()));
     }
   }
-  return chain.last();
+  return extent;
 }
 
 }  // namespace
@@ -129,10 +153,13 @@ Read<ReceiptRun> make_run(const Book& book, const Notary& notary, uint64_t after
   write(fields, start);
   Writer first_heads;
   Writer stopped;
+  // The last list that was written, which serves the later spans under its head too.
+  StoppedRanges onward;
+  uint64_t listed_head = 0;
   for (size_t span = 0; run.last < through; ++span) {
     RM_ASSIGN(const std::optional<SignedHead> head, book.head_over(run.last + 1));
     if (!head) break;
-    RM_ASSIGN(const std::optional<Receipt> receipt, notary.receipt(std::min(head->seq, through), signed_through));
+    RM_ASSIGN(const std::optional<Receipt> receipt, notary.bare_receipt(std::min(head->seq, through), signed_through));
     if (!receipt) break;
     if (receipt->first_stored_at) write_head(first_heads.varint(span), *head);
     fields.varint(receipt->seq - run.last);
@@ -142,8 +169,14 @@ Read<ReceiptRun> make_run(const Book& book, const Notary& notary, uint64_t after
       fields.text(entry->label.name);
     }
     write_proof(fields, *receipt);
-    RM_ASSIGN(const StoppedRanges onward, book.chain().stopped(run.last, receipt->head_seq));
-    if (!onward.empty()) write_ranges(stopped.varint(span), onward, run.last);
+    if (std::exchange(listed_head, receipt->head_seq) == receipt->head_seq) {
+      // Earlier releases need each span to have its own.
+      if (const size_t count = ranges_after(onward, run.last); count > 0 && count <= kMostRepeatedRanges)
+        write_ranges(stopped.varint(span), clip(onward, run.last), run.last);
+    } else {
+      RM_ASSIGN(onward, book.chain().stopped(run.last, receipt->head_seq));
+      if (!onward.empty()) write_ranges(stopped.varint(span), onward, run.last);
+    }
     run.earliest = std::min(run.earliest, receipt->filed_at());
     run.latest = std::max(run.latest, receipt->filed_at());
   }
@@ -164,13 +197,15 @@ Read<ReceiptRun> make_run(const Book& book, const Notary& notary, uint64_t after
 
 std::optional<RunReceipts> read_runs(ByteView runs, uint64_t previous, const RunQuery& query) {
   RunReceipts read;
+  RunExtent before{previous};
   Reader reader(runs);
   while (reader.remaining() > 0 && read.receipts.size() < query.most) {
     Reader fields(reader.blob(reader.remaining()));
     const Checkpoint start = read_checkpoint(fields);
-    if (start.seq > previous) read.lacks_through = start.seq;
+    const RunExtent run = read_run(fields, start, query, read.receipts);
+    if (start.seq > before.last && query.filter.meets(before.ends, run.begins)) read.lacks_through = start.seq;
     read.start = std::min(read.start, start.seq);
-    previous = read_run(fields, start, query, read.receipts);
+    before = run;
     reader.require(fields.ok());
   }
   if (!reader.ok()) return std::nullopt;

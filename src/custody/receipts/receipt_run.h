@@ -31,7 +31,7 @@ struct RunQuery {
 struct RunReceipts {
   /// With no banks' names.
   std::vector<Receipt> receipts;
-  /// The last batch that lies in a gap before or between the runs, or zero.
+  /// The last batch that lies in a gap before or between the runs, which may be in the filter's period. Or zero.
   uint64_t lacks_through = 0;
   /// The batch before the first run.
   uint64_t start = kMaxSeq;

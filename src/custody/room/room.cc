@@ -259,8 +259,10 @@ bool names_fit(const StoreContext& context, const Book& book, uint64_t names) {
 bool make_room_for_inbox_names(StoreContext& context, Book& book, uint64_t names) {
   // A sender that loses its disk needs the names, so they go early only into a vault.
   const bool has_vault = context.options.receipt_retention > Duration();
+  // Those that go together share a checkpoint and a proof there, which take the room of twenty names.
+  const uint64_t step = std::clamp<uint64_t>(context.options.max_names / 16, 1, 512);
   while (!names_fit(context, book, names)) {
-    if (has_vault && (book.forget_oldest(1) || forget_inbox_names(*context.commons, 1))) continue;
+    if (has_vault && (book.forget_oldest(step) || forget_inbox_names(*context.commons, step))) continue;
     // The receiver tries again at its next tick.
     if (has_vault) forget_elsewhere(*context.commons, names + context.options.max_names / 256, {});
     // A book always keeps its last name, which must not keep out the next.

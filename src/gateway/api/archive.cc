@@ -113,17 +113,18 @@ void get_archive_page(const Call& call, const ChannelId& channel, const std::str
   if (const auto later = names.upper_bound(current.name); channel.name.empty() && later != names.end())
     seal.next = *later + ":";
 
-  const auto answer = [call, seal, prefix = seal.after.substr(0, colon + 1)](
+  const bool is_unknown = !gateway.awaits_map() && !channel.name.empty() && !names.contains(channel.name);
+  const auto answer = [call, seal, is_unknown, prefix = seal.after.substr(0, colon + 1)](
                           const custody::Outcome<custody::ReceiptPage>& page) mutable {
     if (!page) return call.refuse(page.error());
-    // Numbers would show the gap, but not among the receipts of one name.
-    seal.catching_up |= page->has_gap && !seal.scope.id.empty();
+    seal.catching_up |= page->has_gap;
     if (page->next) seal.next = fmt::format("{}{}.{}", prefix, page->next->era, page->next->seq);
     const crypto::Identity& key = call.gateway().charter().credentials.current(call.gateway().map());
     call.answer(200, {{"lines", custody::bundle_page(page->receipts, seal, key)},
                       {"receipts", std::ranges::count(page->receipts, custody::Fate::kStored, &custody::Receipt::fate)},
                       {"next", seal.next},
                       {"by_name", true},
+                      {"unknown_channel", is_unknown},
                       {"may_lack_some", seal.catching_up}});
   };
   call.gateway().custody(channel).all_receipts(current, seal.sent, *after, *filter, answer);
