@@ -687,6 +687,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Failures on another session's routes closed an honest relay, and gave `422`](bugs/honest-relay-closed-gives-422.md)
 - [Files came twice if the cursor was removed during an outage](bugs/cursor-forgotten-in-outage.md)
 - [Folders from a backup older than retention never got another batch](bugs/restored-folders-stick-at-410.md)
+- [`fork resolve` said "resending" of a withdrawn batch](bugs/resolve-says-it-resends-a-stopped-batch.md)
 - [Frequent restarts stopped the retention clock](bugs/restarts-stop-retention-clock.md)
 - [Full and failed members misjudged or misnamed themselves](bugs/full-and-failed-members.md)
 - [Going back to 0.2.0 stranded files in `sending/`](bugs/way-back-strands-files.md)
@@ -710,6 +711,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [In a lab, `bill` called every stopped gateway's run missing](bugs/lab-hides-a-gateways-start.md)
 - [Just after a start, batches were accepted for an old broken cut](bugs/accepted-just-after-a-start.md)
 - [Later files passed one in doubt, which stayed failed though it was delivered](bugs/files-pass-one-in-doubt.md)
+- [`leftovers list` deleted a withdrawal that a takeover had left behind](bugs/leftover-withdrawal-is-deleted.md)
 - [Long polls stayed after their clients had gone](bugs/abandoned-polls.md)
 - [Lost names made a takeover give up a whole copy](bugs/lost-names-condemn-a-copy.md)
 - [Lowering `api.old_audit_files` deleted the file between those set aside and the log](bugs/lowered-limit-leaves-a-hole-in-the-log.md)

@@ -4,6 +4,7 @@
 #include "cli/gateway_access.h"
 #include "cli/progress.h"
 #include "cli/text_table.h"
+#include "custody/receipts/receipt.h"
 
 namespace relaymesh::cli {
 namespace {
@@ -68,7 +69,15 @@ struct Decision {
   std::string id;
   std::string sha256;
   bool is_resent = false;
+  /// It is withdrawn, stopped or past its expiry, so that no decision has it delivered.
+  bool is_doomed = false;
 };
+
+bool is_doomed(const json::value& batch) {
+  const auto expiry = custody::parse_signing_time(text_at(batch, "/expires_at"));
+  return flag_at(batch, "/withdrawn") || bank::has(batch, "/outcome") ||
+         (expiry && *expiry < std::chrono::system_clock::now());
+}
 
 /// Those of them that the outbox has, by id.
 Result<std::map<std::string, bank::Batch>> find_kept(bank::Client& client, const PeerChannel& peer,
@@ -124,14 +133,16 @@ Status resolve(const ForkOptions& options) {
   for (const json::value& batch : list_at(fork, "/in_doubt")) {
     const std::string id = text_at(batch, "/id");
     const bool is_resent = flag_at(batch, "/can_resend") && (options.resend_all || named.contains(id));
-    decisions.push_back({id, text_at(batch, "/sha256"), is_resent});
+    decisions.push_back({id, text_at(batch, "/sha256"), is_resent, is_doomed(batch)});
   }
   const json::value resend = options.resend_all ? json::value("all") : json::array(named.begin(), named.end());
   RM_TRY(carry_out(client, options.peer, resend, decisions));
   // The gateway keeps a batch that was not named only to stop it.
   const auto kept = find_kept(client, options.peer, decisions).value_or(std::map<std::string, bank::Batch>());
-  for (const Decision& one : decisions)
-    fmt::print("{:9}  {}\n", one.is_resent ? "resending" : kept.contains(one.id) ? "stopped" : "dropped", one.id);
+  for (const Decision& one : decisions) {
+    const std::string_view unsent = one.is_resent || kept.contains(one.id) ? "stopped" : "dropped";
+    fmt::print("{:9}  {}\n", one.is_resent && !one.is_doomed ? "resending" : unsent, one.id);
+  }
   fmt::print("The session goes on from the chain of {}.\n", options.peer.peer);
   return {};
 }

@@ -151,6 +151,13 @@ std::string obstacle_to(const Leftover& one, const Result<std::string>& groups_h
   return is_outbound(one) || !one.problem.empty() ? one.problem : "only its sender can";
 }
 
+/// For a batch that was withdrawn on this disk, and that the group has not stopped.
+std::string lost_withdrawal(const Leftover& one, const bank::Batch& groups) {
+  if (!groups.is_pending) return fmt::format("it was withdrawn, but {} has stored it", one.with.peer);
+  return fmt::format("it was withdrawn, which the group may not know. Run `relaymesh withdraw {} --exact {:?}`",
+                     one.with.arguments(), one.id);
+}
+
 /// Why a batch that the group lacks must never go, or nothing. `known` has the group's, and the earlier ones that can.
 std::string why_stopped(const Leftover& one, Hashes& known, Sent& sent) {
   if (one.is_withdrawn) return "it was withdrawn";
@@ -246,6 +253,8 @@ Result<std::vector<Doubt>> sift(const LeftoversOptions& options, bank::Client& c
       } else if (hash != one.sha256) {
         known[one.id] = one.sha256;
         doubts.push_back({one, obstacle_to(one, hash)});
+      } else if (one.is_withdrawn && is_outbound(one) && sent[one.id].outcome.empty()) {
+        doubts.push_back({one, lost_withdrawal(one, sent[one.id]), Doubt::Knowledge::kNamed, true});
       } else if (resend.outcome == "void") {
         why =
             fmt::format("only its resend is void. Ask {} whether it imported it, before you pay again", one.with.peer);

@@ -37,7 +37,6 @@ class DamagedBacklogTest(CaseTest):
         awaited(lambda: to_b.state() == "forked" or to_b.look_up("report").status == 200, "the report had its turn")
         self.assertLess(a.memory_mib("VmHWM") - before, 150, "the backlog was loaded into memory")
 
-    @known_bug("it says that it resends a withdrawn payment")
     def test_a_resolution_does_not_say_that_it_resends_a_stopped_payment(self) -> None:
         mesh = self.mesh(terms=STOPPABLE).start()
         a, pay, report = mesh["a"], mesh["a"].channel("b", "pay"), os.urandom(5000)

@@ -5,7 +5,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 from channel import insist
 from fixture import eventually
-from known_bug import known_bug
 from member_group import Group
 from nodes import Node
 from plain_mesh import STOPPABLE, CaseTest
@@ -54,7 +53,6 @@ class GroupWithdrawalsTest(CaseTest):
         if answer.status not in (202, 410, 504, 507):
             self.assertEqual(outcome.status, 200, f"a refused withdrawal stopped the payment: {answer.body!r}")
 
-    @known_bug("the withdrawn payment was delivered, and no leftover says so")
     def test_a_withdrawal_that_a_takeover_left_behind_is_passed_on_or_listed(self) -> None:
         """The two members that stored it return with sound disks, before the peer does."""
         owner, second, survivor = self.group.roles()
