@@ -12,6 +12,6 @@
 
 **Cost.** Such a withdrawal holds up its channel for 250 ms and a round trip.
 
-**Still open.** Signed batches that were in flight during a cut are sent again when it heals, and can beat the new lane. The transport's stream is ordered, so only a new handshake could drop them.
+**Still open.** Signed batches that were in flight during a cut arrive when it heals, ahead of the new lane. We tried ending the whole handshake if a lane ends with bytes in flight while the peer is unheard. The sender then held nothing, and 47 and 56 batches of 20 kB were still stored, so that was taken out again. Their frames had been handed to the uplinks, whose queues and connections outlast 30 s of silence and keep their order. A fix must empty those queues and close those connections, which every other session shares.
 
 **Tests,** in `tests/cases`: `test_sent_before_counts_on_the_repeat_of_a_payment_that_has_not_left`, `test_a_withdrawal_stops_a_batch_that_never_left_though_the_peer_returns_at_once` and `test_a_payment_that_expires_at_the_sender_is_void_though_the_receivers_clock_is_behind`.
