@@ -44,9 +44,9 @@ void SlackWatch::follow(const network::MapPtr& map, const MeshHealth& health) {
   busy_until_ = Instant::max();
   runtime_.offload(
       Work::kBackground,
-      [count = count_] {
+      [count = count_, stop = stop_.get_token()] {
         if (!count->finder) count->finder.emplace(count->map->network, planner::conditions_of(*count->map));
-        count->found = count->finder->find(count->trouble);
+        count->found = count->finder->find(count->trouble, stop);
       },
       lifetime_.guard([this, began = runtime_.now()] {
         slack_ = std::move(count_->found);

@@ -13,6 +13,10 @@ planner::Trouble trouble_in(const network::Map& map, const MeshHealth& health);
 class SlackWatch {
  public:
   explicit SlackWatch(Runtime& runtime) : runtime_(runtime) {}
+  SlackWatch(const SlackWatch&) = delete;
+  SlackWatch& operator=(const SlackWatch&) = delete;
+  /// Ends the count that is under way, since the process waits for that before it exits.
+  ~SlackWatch() { stop_.request_stop(); }
 
   /// Does nothing while it works or rests, so call it again and again.
   void follow(const network::MapPtr& map, const MeshHealth& health);
@@ -34,6 +38,7 @@ class SlackWatch {
   std::shared_ptr<Count> count_;
   std::optional<planner::Slack> slack_;
   Instant busy_until_;
+  std::stop_source stop_;
   Lifetime lifetime_;
 };
 

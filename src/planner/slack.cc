@@ -47,12 +47,12 @@ int64_t spare_failures(uint32_t z, size_t on_the_map, size_t now) {
   return static_cast<int64_t>(now) - 1 - static_cast<int64_t>(std::min<size_t>(z, on_the_map - z - 1));
 }
 
-Slack SlackFinder::find(const Trouble& trouble) {
+Slack SlackFinder::find(const Trouble& trouble, const std::stop_token& stop) {
   const network::Network& network = graph_.network();
   const std::vector<NodeId> carrier_of = failure_unit_of(network, network::FailureUnit::kCarrier);
   std::map<NodeId, Conditions> by_sender;
   Slack slack;
-  for (size_t at = 0; at < network.sessions().size(); ++at) {
+  for (size_t at = 0; at < network.sessions().size() && !stop.stop_requested(); ++at) {
     const network::Session& session = network.sessions()[at];
     const auto count = [&](const Conditions& closed, size_t most) {
       return connectivity(*SessionGraph(graph_, session.policy), session, closed, most);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <stop_token>
+
 #include "planner/routes.h"
 
 namespace relaymesh::planner {
@@ -40,7 +42,8 @@ class SlackFinder {
 
   SlackFinder(const network::Network& network, const Conditions& by_map) : graph_(network, by_map) {}
 
-  Slack find(const Trouble& trouble);
+  /// After a stop, what it gives is not whole.
+  Slack find(const Trouble& trouble, const std::stop_token& stop = {});
 
  private:
   struct Known {

@@ -11,7 +11,6 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from fixture import ROOT, relaymesh
-from known_bug import known_bug
 from nodes import Node
 from plain_mesh import CaseTest, write_table
 from waiting import awaited, within
@@ -29,7 +28,6 @@ def processor_seconds(node: Node) -> float:
 
 
 class BigMapTest(CaseTest):
-    @known_bug("it goes on computing")
     def test_the_coordinator_of_a_big_map_stops_soon_after_sigterm(self) -> None:
         """It has begun to find each session's slack. Processor time is counted, so a busy machine changes nothing."""
         self.use_two_processors()
