@@ -66,33 +66,29 @@ Beside a relay that drops selectively, the answer went from no to yes within a s
 | Count remembered links as failed | Alone it gives another false yes: a relay that failed lately may be what carries a session now |
 | Remember every failed link for 30 s, and ask for a yes both with and without them | Chosen. It plans twice while any is remembered. A failure that began before an end's last start is left out, or each wave would hold up the next |
 
-Left: a relay that behaves for over 30 s, lies about its start, or has yet to be found, as when no traffic crosses it. One that dropped selectively went unreported for its first 9 s in one trial. An idle session tests only z+1 routes. To close that, gateways would have to probe, on request, the routes that a yes rests on.
+That left a relay that has yet to be found, as when no traffic crosses it. One that dropped selectively went unreported for its first 9 s in one trial. The probes below close most of that.
 
 The history had the same blind spot, since it kept only suspects. It now keeps a link that fails for 20 s while both ends run.
 
 ## Probing on request
 
-This was built, and is not in the product. It is 88 lines in 12 files, and [may-stop-probes.patch](may-stop-probes.patch) has it, against 0.7.0.
-The roll call also ends each sender's poll for advice. The gateway sends a probe along each spare route that crosses a relay that it has not yet probed, and reports as soon as all are traced.
-The answer is "not known" unless every sender has reported so within 2 s.
+A yes rests on the coordinator's stripes, so those are what is probed. The coordinator plans, and gives each sender its routes in the answer to its next status. The sender's status then says how many links of each route a probe crossed.
+A lost probe counts as a failed link for 30 s, and the coordinator plans again, up to three times. It probes no route twice for one question, unless it failed.
 
-| Trial, on a machine with a load of 120 to 160 on 32 cores | Without | With probes |
-|---|---|---|
-| Three routes, idle. A relay has just begun to drop everything: false yeses | 5 of 5 | 0 of 5, in 0.1 s |
-| It rewrites | 5 of 5 | 0 of 5 |
-| It drops selectively | 5 of 5 | 1 of 5 |
-| `close`, idle, one relay: seconds for 7 questions | 0.12 to 0.22 | 0.58 to 0.87 |
-| The same with `--max 60` | 0.49 to 0.68 | 1.70 to 2.28 |
+| Choice | Why |
+|---|---|
+| The order goes with the answer to a status, though that adds up to 2 s | A gateway reports to every coordinator, but polls only one for advice |
+| A silent or late probe is tried three times, and a lost or corrupt one once | A busy machine makes the first kind, and each would hold up stops for 30 s |
+| A bank with few routes probes each up to eight times | A relay may drop only a part |
+| The gateway checks each route against its own map and policy, and sends 50 probes a second after the first 20,000 | The coordinator is not trusted with a bank's money or its policy |
 
-One question on `close` took 7,143 probes, and a gateway's round took 0.3 to 1.3 s. It was left out for four reasons:
+An earlier design let each gateway choose spare routes to probe. On three idle routes it took false yeses from 5 of 5 to none beside a relay that dropped or rewrote, and to 1 of 5 beside one that dropped selectively.
+But on `close` its 7,143 probes crossed only 551 of the 600 relays, and the stripes could cross the others. Answering "not known" without recent traffic needs no probes, but then an idle mesh could never be upgraded.
 
-- A wave is no longer chosen within 1 s. Planning could overlap the probes, but the slowest gateway's round alone was up to 1.3 s.
-- It is not sound on a large map. Each gateway's probes crossed 232 to 267 of the 600 relays, and all together 551. The stripes that a yes rests on are the coordinator's, and can cross the others.
-  To close that, the coordinator would plan, send each sender those stripes, and plan again after any failure.
-- Gateways of earlier releases do not probe. So in the first upgrade, where `may-stop` is needed, it would say "not known" until every bank had upgraded, or else give the old yes.
-- No probe finds a relay that passes probes and drops the rest.
+## What no answer can know
 
-Answering "not known" without recent traffic needs no probes, but then an idle mesh could never be upgraded. It was not built.
+A relay that carries every probe and then drops data looks, until then, exactly like a sound one that fails a moment after the answer. So does one that drops only what is larger than a probe, for as long as no batch crosses it.
+A relay that lies about its start gains only what a real restart would give it: its earlier failures are forgotten. It must still carry the probes.
 
 ## The rolling restart on a busy machine
 

@@ -11,8 +11,8 @@ Taking any subset of a dead relay's links for failed would be simpler, but has t
 
 **Cost.** While a session is degraded because a relay is dead, most relays that lead to that one must wait.
 
-**Still open.** The fix is partial: [other maps still get a false yes](may-stop-still-says-yes-beside-a-dead-relay.md).
+**Replaced.** The fix was partial: [other maps still got a false yes](may-stop-still-says-yes-beside-a-dead-relay.md).
 
 **What failed.** The first version applied this to sessions that had lost more than z routes too, and took every link between two dead relays for hidden. With two carriers of `close` dark it had chosen no wave after 100 s. Such sessions are refused in any case, and only what lies behind the stop is hidden by it.
 
-**Tests.** `test_no_refusal_follows_a_yes_to_an_uplink_that_leads_only_to_a_dead_relay`, `test_no_refusal_follows_a_yes_to_one_of_several_relays_that_lead_to_a_dead_one` and `StopPlanner.KeepsEachRelayThroughWhichTheSenderTestsADeadOne`. The plain oracle of the random maps has the same rule.
+**Tests.** `test_no_refusal_follows_a_yes_to_an_uplink_that_leads_only_to_a_dead_relay`, `test_no_refusal_follows_a_yes_to_one_of_several_relays_that_lead_to_a_dead_one` and `StopPlanner.KeepsEachRelayThroughWhichTheSenderTestsADeadOne`.

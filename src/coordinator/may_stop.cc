@@ -111,16 +111,18 @@ std::vector<planner::Trouble> troubles_to_outlast(const Overview& overview) {
   return troubles;
 }
 
-Result<std::string> may_stop_json(const network::Map& map, const Tier& tier, std::span<const planner::Trouble> troubles,
-                                  std::span<const NodeId> unheard, const StopQuestion& question, size_t threads) {
+Result<StopAnswer> judge_stop(const network::Map& map, const Tier& tier, std::span<const planner::Trouble> troubles,
+                              std::span<const NodeId> unheard, const StopQuestion& question, size_t threads,
+                              const std::stop_token& stop) {
   const network::Network& network = map.network;
   std::vector<NodeId> may_stop = question.relays;
   json::array must_wait;
+  std::set<planner::Route> rests_on;
   const auto add = [&](std::span<const NodeId> relays, const std::vector<planner::Harm>& harms) {
     must_wait.push_back({{"relays", names(network, relays)}, {"sessions", harm_rows(network, harms)}});
   };
   for (const planner::Trouble& trouble : troubles) {
-    planner::StopPlanner stops(network, planner::conditions_of(map), tier.allocation, trouble, threads);
+    planner::StopPlanner stops(network, planner::conditions_of(map), tier.allocation, trouble, threads, stop);
     // As stopped, and not as failed, which would lower what their sessions must keep.
     if (!unheard.empty() && !stops.try_stop(unheard).empty())
       return fail("some relays have not answered just now: {:.500}", json::serialize(names(network, unheard)));
@@ -131,9 +133,14 @@ Result<std::string> may_stop_json(const network::Map& map, const Tier& tier, std
     } else if (const std::vector<planner::Harm> harms = stops.try_stop(may_stop); !harms.empty()) {
       add(std::exchange(may_stop, {}), harms);
     }
+    if (stop.stop_requested()) return fail("the coordinator is stopping");
     if (may_stop.empty()) break;
+    if (&trouble == &troubles.front()) rests_on = stops.routes();
   }
-  return json::serialize(json::object{{"may_stop", names(network, may_stop)}, {"must_wait", std::move(must_wait)}});
+  const std::set<NodeId> down = troubles.front().down();
+  if (std::ranges::all_of(may_stop, [&](NodeId relay) { return down.contains(relay); })) rests_on.clear();
+  const json::object answer{{"may_stop", names(network, may_stop)}, {"must_wait", std::move(must_wait)}};
+  return StopAnswer{json::serialize(answer), std::move(rests_on)};
 }
 
 }  // namespace relaymesh::coordinator

@@ -25,9 +25,16 @@ std::string why_not_known(const Overview& overview);
 /// another, since a failure lowers the rate that a session must keep.
 std::vector<planner::Trouble> troubles_to_outlast(const Overview& overview);
 
+struct StopAnswer {
+  std::string json;
+  /// A yes holds only if these carry data, except where they meet a failure that it has allowed for.
+  std::set<planner::Route> rests_on;
+};
+
 /// It may take seconds, on any thread. The `unheard` relays may have just failed, so no yes counts on them. If the
 /// sessions cannot do without them, the error says why the answer is not known.
-Result<std::string> may_stop_json(const network::Map& map, const Tier& tier, std::span<const planner::Trouble> troubles,
-                                  std::span<const NodeId> unheard, const StopQuestion& question, size_t threads);
+Result<StopAnswer> judge_stop(const network::Map& map, const Tier& tier, std::span<const planner::Trouble> troubles,
+                              std::span<const NodeId> unheard, const StopQuestion& question, size_t threads,
+                              const std::stop_token& stop = {});
 
 }  // namespace relaymesh::coordinator

@@ -8,8 +8,8 @@
 #include "coordinator/ledger_store.h"
 #include "coordinator/map_shelf.h"
 #include "coordinator/overview.h"
-#include "coordinator/roll_call.h"
 #include "coordinator/slack_watch.h"
+#include "coordinator/stop_desk.h"
 #include "coordinator/waiters.h"
 #include "io/metrics.h"
 #include "node/access.h"
@@ -126,6 +126,12 @@ class Service {
   Waiters waiters_;
   RollCall roll_call_{loop_, [this] { waiters_.wake(); }};
   Adviser adviser_;
+  StopDesk stops_{
+      loop_,
+      {[this] { return overview(); }, [this] { return shelf_.map(); }, [this] { return adviser_.shared_tier(); }},
+      board_,
+      roll_call_,
+      settings_.planning.threads};
   SlackWatch slack_{loop_};
   HistoryLog history_{loop_, settings_.data_dir / "history"};
   Timer watch_timer_{loop_, [this] { watch(); }};

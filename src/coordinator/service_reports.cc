@@ -90,10 +90,12 @@ void Service::post_status(const Call& call) {
                 roots_in_use_[report.bank] = node::map_root_of_status(report.body);
                 RM_ASSIGN(node::NodeStatus status, node::decode_status(report.body, map().network));
                 incidents_.take(report.bank, std::exchange(status.accusations, {}), map(), board_);
+                const std::optional<node::ProbeOrder> order = stops_.probes().on_status(report.bank, status);
                 board_.take(report.bank, map().network.is_relay(report.bank), std::move(status), loop_.now(),
                             [&](NodeId to) { return prices_of(map(), adviser_.tier(), report.bank, to); });
                 ages_timer_.set_within(kKeepAgesWithin);
-                auto answer = HttpResponse::text(200, "text/plain", run_name_);
+                auto answer = order ? copied(encode(*order)) : HttpResponse::text(200, "text/plain", run_name_);
+                if (order) answer.headers.add(std::string(node::kProbeOrderHeader), "1");
                 answer.headers.add(std::string(node::kTimeHeader), node::write_time(loop_.wall_time()));
                 exchange->respond(std::move(answer));
                 return {};

@@ -27,19 +27,9 @@ void Service::post_may_stop(const Call& call) {
     if (const std::string why = why_not_known(now); !why.empty()) return exchange->respond(not_known(why));
     if (asking_.use_count() > kMostQuestions)
       return exchange->respond(HttpResponse::error(429, "busy", "other such questions are being answered"));
-    roll_call_.ask(
-        running_relays(now), [this, exchange, question = *question, turn = asking_](const std::set<NodeId>& present) {
-          const Overview later = overview();
-          if (const std::string why = why_not_known(later); !why.empty()) return exchange->respond(not_known(why));
-          std::vector<NodeId> unheard = running_relays(later);
-          std::erase_if(unheard, [&](NodeId relay) { return present.contains(relay); });
-          answer_from_disk(loop_, exchange,
-                           [map = shelf_.map(), tier = adviser_.shared_tier(), troubles = troubles_to_outlast(later),
-                            unheard, question, threads = settings_.planning.threads, turn]() -> Result<HttpResponse> {
-                             const auto answer = may_stop_json(*map, *tier, troubles, unheard, question, threads);
-                             return answer ? HttpResponse::json(200, *answer) : not_known(answer.error().message);
-                           });
-        });
+    stops_.ask(*question, [exchange, turn = asking_](const Result<std::string>& answer) {
+      exchange->respond(answer ? HttpResponse::json(200, *answer) : not_known(answer.error().message));
+    });
   });
 }
 

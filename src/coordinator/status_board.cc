@@ -211,6 +211,7 @@ void StatusBoard::take(NodeId node, bool is_relay, node::NodeStatus status, Inst
   for (const node::LinkStatus& link : status.links) {
     if (link.up) note_running(link.neighbour, now);
   }
+  if (status.probed) status.probed->clear();
   process.heard = now;
   process.status = std::move(status);
   process.receivers = std::move(receivers);

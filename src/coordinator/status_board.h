@@ -74,6 +74,10 @@ class StatusBoard {
   /// `prices` are those of the bank's session to that receiver.
   void take(NodeId node, bool is_relay, node::NodeStatus status, Instant now,
             const std::function<Prices(NodeId to)>& prices);
+  /// A probe of that bank's, which has reported, failed on the link.
+  void note_failure(NodeId bank, std::pair<NodeId, NodeId> link, Instant now) {
+    nodes_.at(bank).recent_failures[link] = {now, now};
+  }
   /// Notes the nodes that have just joined, or come back.
   void on_map_changed(const network::Map& before, const network::Map& after);
 

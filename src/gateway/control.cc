@@ -260,12 +260,16 @@ void Control::start_coordinator_link() {
         worker_of(advice.to), [advice](Gateway& gateway, const auto& tell) { tell(gateway.endpoint().advise(advice)); },
         std::move(reply));
   };
+  const auto probe = [this](const std::vector<wire::Route>& routes, std::function<void(protocol::ProbedRoutes)> reply) {
+    workers_.ask_all<protocol::ProbedRoutes>(
+        [routes](Gateway& gateway, const auto& tell) { gateway.endpoint().probe(routes, tell); }, std::move(reply));
+  };
   coordinator_ = node::CoordinatorLink::create(
       loop_, *membership_,
       {read, [this] { workers_.settle(); }, advise, [this](node::NodeStatus& status) { describe(status); },
        settings_.group.member, [this] { return group_ ? members_with_pages(group_->report()) : node::Boots(); },
        links_->started().value_or(WallTime()),
-       [this] { return group_ ? listed_members(group_->report()) : std::set<uint32_t>(); }});
+       [this] { return group_ ? listed_members(group_->report()) : std::set<uint32_t>(); }, probe});
 }
 
 void Control::start_links() {

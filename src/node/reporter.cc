@@ -90,8 +90,14 @@ void Reporter::on_answer(size_t coordinator, Result<io::HttpResponse> response) 
   line.reporting = false;
   line.timer->set_after(line.hurried ? Duration{} : subject_.every);
   if (!response) return;
+  const bool is_order = response->headers.find(kProbeOrderHeader).has_value();
   const Result<Buffer> run = successful_body(std::move(response));
   if (!run) return io::log_warning("status_refused", {{"reason", run.error().message}});
+  if (is_order) {
+    const Result<ProbeOrder> order = decode_probe_order(run->view());
+    if (order) return subject_.probe(*order);
+    return io::log_warning("coordinator_answer_refused", {{"for", "status"}, {"reason", order.error().message}});
+  }
   if (subject_.answered) subject_.answered(coordinator, crypto::sha256(run->view()));
 }
 

@@ -2,6 +2,7 @@
 
 #include "link/links.h"
 #include "node/membership.h"
+#include "node/probe_order.h"
 #include "node/status.h"
 
 namespace relaymesh::node {
@@ -20,6 +21,8 @@ class Reporter {
     std::function<void(size_t coordinator, const crypto::Digest& run)> answered;
     /// Comes before each report, which waits until it has run its task.
     std::function<void(Task)> prepare = [](const Task& then) { then(); };
+    /// Runs in place of `answered` if the answer is an order. Only a status with `probed` gets one.
+    std::function<void(const ProbeOrder&)> probe = [](const ProbeOrder&) {};
   };
 
   Reporter(Runtime& runtime, Membership& membership, Subject subject);

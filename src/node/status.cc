@@ -8,7 +8,9 @@
 #include "group/types.h"
 #include "network/network_files.h"
 #include "network/records.h"
+#include "node/probe_order.h"
 #include "planner/advice_codec.h"
+#include "wire/limits.h"
 
 namespace relaymesh::node {
 namespace {
@@ -21,7 +23,7 @@ constexpr uint64_t kMaxSpan = uint64_t{1} << 52;
 constexpr int64_t kMaxClockLead = int64_t{1} << 40;
 
 enum SessionTag : uint8_t { kSpoolIsFull = 1, kPending, kTurnsAway, kCompression };
-enum StatusTag : uint8_t { kAnsweringMembers = 1 };
+enum StatusTag : uint8_t { kAnsweringMembers = 1, kProbed };
 enum AccusationTag : uint8_t { kNames = 1 };
 
 /// Each item goes inside a length, so that it can grow.
@@ -129,6 +131,21 @@ uint32_t read_member(Reader& in) { return static_cast<uint32_t>(in.varint(group:
 GroupStatus read_group(Reader& in) {
   const auto shards = [&] { return static_cast<uint32_t>(in.varint(group::kShards)); };
   return {read_member(in), read_list(in, group::kMaxMembers, read_member), shards(), shards()};
+}
+
+using ProbedOrder = std::pair<const uint64_t, protocol::ProbedRoutes>;
+
+void write_probed(Writer& out, const ProbedOrder& order) {
+  write_list(out.fixed(order.first), order.second.links_crossed,
+             [](Writer& to, std::optional<size_t> links) { to.varint(links ? *links + 1 : 0); });
+}
+
+ProbedOrder read_probed(Reader& in) {
+  const auto read_links = [](Reader& from) {
+    const size_t nodes = from.varint(wire::kMaxRouteNodes);
+    return nodes > 0 ? std::optional(nodes - 1) : std::nullopt;
+  };
+  return {in.fixed<uint64_t>(), {read_list(in, kMostOrderedRoutes, read_links)}};
 }
 
 NodeStatus read_opening(Reader& in) {
@@ -258,6 +275,7 @@ Bytes encode(const NodeStatus& status) {
       write_list(to.varint(status.group.caught_up_members), status.group.answering_members, write_member);
     });
   }
+  if (status.probed) write_extension(out, kProbed, [&](Writer& to) { write_list(to, *status.probed, write_probed); });
   return out.take();
 }
 
@@ -277,6 +295,10 @@ Result<NodeStatus> decode_status(ByteView bytes, const network::Network& network
   status.accusations = read_list(in, kMostAccusationsOfRelay * network.nodes().size(),
                                  [](Reader& from) { return to_bytes(from.blob(kMaxAccusationBytes)); });
   read_extensions(in, [&](uint64_t tag, Reader& value) {
+    if (tag == kProbed) {
+      const std::vector<ProbedOrder> orders = read_list(value, kMostReportedOrders, read_probed);
+      status.probed.emplace(orders.begin(), orders.end());
+    }
     if (tag != kAnsweringMembers) return;
     status.group.caught_up_members = static_cast<uint32_t>(value.varint(group::kMaxMembers));
     status.group.answering_members = read_list(value, group::kMaxMembers, read_member);

@@ -3,6 +3,7 @@
 #include "base/result.h"
 #include "custody/types.h"
 #include "network/map.h"
+#include "protocol/probed_routes.h"
 #include "protocol/reports.h"
 
 // What a node tells the coordinator of itself. It names no batch.
@@ -10,6 +11,7 @@
 namespace relaymesh::node {
 
 inline constexpr size_t kMaxProblemBytes = 300;
+inline constexpr size_t kMostReportedOrders = 8;
 /// That one status repeats. Each after the first shows another kind of fault.
 inline constexpr size_t kMostAccusationsOfRelay = static_cast<size_t>(protocol::LinkFault::kSlow) + 1;
 
@@ -129,6 +131,8 @@ struct NodeStatus {
   protocol::HealthReport health;
   /// Signed accusations of the last minute, so that none is lost between two reports.
   std::vector<Bytes> accusations;
+  /// By id, the orders to probe that it has just carried out. Nothing from 0.7.0 and earlier, which take none.
+  std::optional<std::map<uint64_t, protocol::ProbedRoutes>> probed;
 };
 
 Bytes encode(const NodeStatus& status);

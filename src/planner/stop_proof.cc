@@ -1,5 +1,6 @@
 #include "planner/stop_proof.h"
 
+#include "planner/failure_units.h"
 #include "planner/room.h"
 
 namespace relaymesh::planner {
@@ -17,47 +18,37 @@ void set_closed(Conditions& conditions, Place place, bool is_closed) {
   }
 }
 
-/// By node: if a search got there, the node before it.
-using Reach = std::vector<std::optional<NodeId>>;
-
-/// Through relays only.
-Reach search(const PricedGraph& graph, std::vector<NodeId> queue, const auto& may_cross) {
-  Reach reach(graph.network().nodes().size());
-  for (const NodeId start : queue) reach[index(start)] = start;
-  for (size_t searched = 0; searched < queue.size(); ++searched) {
-    for (const uint32_t place : graph.arcs_from(queue[searched])) {
-      const Arc& arc = graph.arcs()[place];
-      if (reach[index(arc.to)] || !graph.network().is_relay(arc.to) || !may_cross(arc)) continue;
-      reach[index(arc.to)] = arc.from;
-      queue.push_back(arc.to);
-    }
+/// Every link that these may make fail. A link that has failed may have done so at either end.
+std::set<LinkId> links_at_risk(const network::Network& network, const Conditions& failures) {
+  std::set<NodeId> relays = failures.closed_relays;
+  for (const LinkId id : failures.closed_links) relays.insert({network.link(id).from, network.link(id).to});
+  std::set<LinkId> links = failures.closed_links;
+  for (const NodeId relay : relays) {
+    if (!network.is_relay(relay)) continue;
+    for (const auto own : {network.links_to(relay), network.links_from(relay)}) links.insert(own.begin(), own.end());
   }
-  return reach;
-}
-
-Reach reach_of_tests(const PricedGraph& graph, NodeId sender, const Conditions& closed) {
-  return search(graph, {sender}, [&](const Arc& arc) {
-    return !closed.closed_relays.contains(arc.to) && !closed.closed_links.contains(arc.link);
-  });
-}
-
-/// The links that have failed or lead to a relay that has, from the nodes that `counts` picks.
-Conditions failing_links_from(const network::Network& network, const Conditions& failures, const auto& counts) {
-  Conditions links;
-  const auto add = [&](LinkId link) {
-    if (counts(index(network.link(link).from))) links.closed_links.insert(link);
-  };
-  std::ranges::for_each(failures.closed_links, add);
-  for (const NodeId relay : failures.closed_relays) std::ranges::for_each(network.links_to(relay), add);
   return links;
+}
+
+/// The relays whose stop would close a link of a relay, or carrier, that has one of these links too.
+std::set<NodeId> relays_beside(const network::Network& network, const network::Session& session,
+                               const std::set<LinkId>& links) {
+  const std::vector<NodeId> unit_of = failure_unit_of(network, session.unit);
+  std::set<NodeId> units;
+  for (const LinkId id : links)
+    units.insert({unit_of[index(network.link(id).from)], unit_of[index(network.link(id).to)]});
+  const auto is_suspect = [&](NodeId node) { return network.is_relay(node) && units.contains(unit_of[index(node)]); };
+  std::set<NodeId> relays;
+  for (const network::Link& link : network.links()) {
+    if (is_suspect(link.from) || is_suspect(link.to)) relays.insert({link.from, link.to});
+  }
+  std::erase_if(relays, [&](NodeId node) { return !session.policy.allows(network.node(node)); });
+  return relays;
 }
 
 /// A case takes the failures in `real_` for real, and leaves open whether the others in `possible_` are. It holds if
 /// the worst that may be left after the stop is no less than the best there may be before it. Otherwise it splits in
 /// two, on a failure that lies on the best routes.
-///
-/// While z failures may explain what is lost, the session still takes batches, and a stop must not hide one of them.
-/// The gateway would blame the stopped relay for the route that fails behind it, as one more failure.
 class Prover {
  public:
   Prover(const PricedGraph& graph, const network::Session& session, const Conditions& failures,
@@ -70,9 +61,7 @@ class Prover {
     worst.closed_relays.insert(stopped_.begin(), stopped_.end());
     const Connectivity after = connectivity(graph_, session_, worst, session_.z + 1);
     if (after.units > session_.z) return rely_on(after.routes);
-    Connectivity before = best_case(real_, after.units + 1);
-    if (after.units >= before.units && before.units + session_.z >= on_the_map())
-      before = best_case(still_in_sight(worst), after.units + 1);
+    const Connectivity before = best_case(real_, after.units + 1);
     if (after.units >= before.units) return rely_on(after.routes);
     const std::optional<Place> failure = first_failure_on(before.routes);
     if (!failure) return false;
@@ -85,32 +74,13 @@ class Prover {
     return holds_either_way;
   }
 
-  std::set<NodeId> relied_on;
+  StopProof proof;
 
  private:
   bool rely_on(std::span<const Route> routes) {
-    for (const Route& route : routes) relied_on.insert(route.begin() + 1, route.end() - 1);
+    for (const Route& route : routes) proof.relied_on.insert(route.begin() + 1, route.end() - 1);
+    proof.routes.insert(routes.begin(), routes.end());
     return true;
-  }
-
-  size_t on_the_map() {
-    if (!on_the_map_) on_the_map_ = connectivity(graph_, session_, {}, 2 * size_t{session_.z} + 1).units;
-    return *on_the_map_;
-  }
-
-  /// The links of the real failures, but for those that lie behind the stop. It relies on the ways to the others.
-  Conditions still_in_sight(const Conditions& worst) {
-    const network::Network& network = graph_.network();
-    const Reach tested = reach_of_tests(graph_, session_.from, worst);
-    const Conditions met =
-        failing_links_from(network, possible_, [&](size_t node) { return tested[node].has_value(); });
-    for (const LinkId link : met.closed_links) {
-      for (NodeId hop = network.link(link).from; hop != session_.from; hop = tested[index(hop)].value_or(session_.from))
-        relied_on.insert(hop);
-    }
-    const Reach hidden =
-        search(graph_, {stopped_.begin(), stopped_.end()}, [&](const Arc& arc) { return !tested[index(arc.to)]; });
-    return failing_links_from(network, real_, [&](size_t node) { return !hidden[node]; });
   }
 
   /// On as few failures as it can, so that the cases are few.
@@ -141,21 +111,43 @@ class Prover {
   const std::set<NodeId>& stopped_;
   Conditions possible_;
   Conditions real_;
-  std::optional<size_t> on_the_map_;
   size_t cases_ = 0;
 };
 
 }  // namespace
 
 Conditions failing_links_in_reach(const PricedGraph& graph, NodeId sender, const Conditions& failures) {
-  const Reach tested = reach_of_tests(graph, sender, failures);
-  return failing_links_from(graph.network(), failures, [&](size_t node) { return tested[node].has_value(); });
+  Conditions links;
+  std::set reached{sender};
+  std::vector queue{sender};
+  for (size_t searched = 0; searched < queue.size(); ++searched) {
+    for (const uint32_t place : graph.arcs_from(queue[searched])) {
+      const Arc& arc = graph.arcs()[place];
+      if (failures.closed_relays.contains(arc.to) || failures.closed_links.contains(arc.link)) {
+        links.closed_links.insert(arc.link);
+      } else if (graph.network().is_relay(arc.to) && reached.insert(arc.to).second) {
+        queue.push_back(arc.to);
+      }
+    }
+  }
+  return links;
 }
 
-std::optional<std::set<NodeId>> prove_harmless(const PricedGraph& graph, const network::Session& session,
-                                               const Conditions& failures, const std::set<NodeId>& stopped) {
-  Prover prover(graph, session, failures, stopped);
-  return prover.holds() ? std::optional(std::move(prover.relied_on)) : std::nullopt;
+std::optional<StopProof> prove_harmless(const PricedGraph& graph, const network::Session& session,
+                                        const Conditions& failures, const std::set<NodeId>& stopped) {
+  Conditions doubts = failures;
+  std::set<NodeId> too_near;
+  const size_t enough = 2 * size_t{session.z} + 1;
+  const Conditions draining{{graph.draining().begin(), graph.draining().end()}};
+  if (connectivity(graph, session, draining, enough).units < enough) {
+    doubts = {.closed_links = links_at_risk(graph.network(), failures)};
+    too_near = relays_beside(graph.network(), session, doubts.closed_links);
+    if (std::ranges::any_of(stopped, [&](NodeId relay) { return too_near.contains(relay); })) return std::nullopt;
+  }
+  Prover prover(graph, session, doubts, stopped);
+  if (!prover.holds()) return std::nullopt;
+  prover.proof.relied_on.merge(too_near);
+  return std::move(prover.proof);
 }
 
 }  // namespace relaymesh::planner

@@ -4,7 +4,6 @@
 
 #include "planner/sharing/turns.h"
 #include "planner/shortfall.h"
-#include "planner/stop_proof.h"
 
 namespace relaymesh::planner {
 namespace {
@@ -21,9 +20,10 @@ Conditions joined(Conditions by_map, const Conditions& failed) {
 }  // namespace
 
 StopPlanner::StopPlanner(const network::Network& network, const Conditions& by_map, const Allocation& allocation,
-                         const Trouble& trouble, size_t threads)
+                         const Trouble& trouble, size_t threads, std::stop_token stop)
     : network_(network),
       threads_(threads > 0 ? threads : usable_processors()),
+      stop_(std::move(stop)),
       whole_(network, by_map),
       working_(network, joined(by_map, trouble.shared)),
       down_(trouble.down()),
@@ -37,7 +37,7 @@ StopPlanner::StopPlanner(const network::Network& network, const Conditions& by_m
     if (!advice) continue;
     if (!failed_.contains(session.from)) failed_[session.from] = trouble.for_sender(session.from);
     const Plan& stripes = advice->plans.back();
-    hold(at, load_of(network, carried_[at].session, stripes));
+    hold(at, stripes_of(at, stripes));
     const auto is_out = [&](const PlanLink& link) {
       return is_closed(network, failed_[session.from], link.from, link.to);
     };
@@ -65,22 +65,27 @@ Connectivity StopPlanner::count(size_t session, const Conditions& closed, size_t
   return connectivity(*SessionGraph(whole_, terms.policy), terms, closed, most);
 }
 
-void StopPlanner::hold(size_t session, Load load) {
-  reservations_.hold(session, load);
-  carried_[session].load = std::move(load);
+StopPlanner::Stripes StopPlanner::stripes_of(size_t session, const Plan& plan) const {
+  Stripes stripes{load_of(network_, carried_[session].session, plan)};
+  for (const Stripe& stripe : plan.stripes) stripes.routes.push_back(stripe.route);
+  return stripes;
+}
+
+void StopPlanner::hold(size_t session, Stripes stripes) {
+  reservations_.hold(session, stripes.load);
+  carried_[session].stripes = std::move(stripes);
 }
 
 std::vector<size_t> StopPlanner::replan(std::vector<size_t> sessions) {
   std::vector<size_t> failed;
-  const auto propose = [&](size_t at) {
-    const network::Session& session = carried_[at].session;
-    return plan_stripes(working_, session, room_for(at)).map([&](const Plan& plan) {
-      return load_of(network_, session, plan);
-    });
+  const auto propose = [&](size_t at) -> std::optional<Stripes> {
+    if (stop_.stop_requested()) return std::nullopt;
+    const auto plan = plan_stripes(working_, carried_[at].session, room_for(at));
+    return plan ? std::optional(stripes_of(at, *plan)) : std::nullopt;
   };
-  const auto take = [&](size_t at, tl::expected<Load, Refusal> load, bool final) {
-    if (load && !final && !reservations_.has_room(at, *load, 0)) return false;
-    load ? hold(at, std::move(*load)) : failed.push_back(at);
+  const auto take = [&](size_t at, std::optional<Stripes> stripes, bool final) {
+    if (stripes && !final && !reservations_.has_room(at, stripes->load, 0)) return false;
+    stripes ? hold(at, std::move(*stripes)) : failed.push_back(at);
     return true;
   };
   const size_t threads = std::min(threads_, 1 + sessions.size() / kSessionsForAThread);
@@ -89,9 +94,10 @@ std::vector<size_t> StopPlanner::replan(std::vector<size_t> sessions) {
 }
 
 void StopPlanner::settle_for_less(size_t session) {
+  if (stop_.stop_requested()) return;
   network::Session& terms = carried_[session].session;
   Connectivity left = count(session, closed_for(session), terms.z + 1);
-  if (left.units <= terms.z) carried_[session].relied_on.emplace();
+  if (left.units <= terms.z) carried_[session].proof.emplace();
   if (left.units == 0) return hold(session, {});
   terms.z = left.units - 1;
   std::vector<Stripe> copies;
@@ -99,14 +105,14 @@ void StopPlanner::settle_for_less(size_t session) {
   for (Route& route : left.routes) copies.push_back({std::move(route), 1});
   const PacedPlan paced = fastest_stripes(working_, terms, room_for(session), plan_of_stripes(1, std::move(copies)));
   terms.mbps = paced.mbps;
-  hold(session, load_of(network_, terms, paced.plan));
+  hold(session, stripes_of(session, paced.plan));
 }
 
-std::optional<std::set<NodeId>> StopPlanner::prove(size_t session) const {
+std::optional<StopProof> StopPlanner::prove(size_t session) const {
   const network::Session& terms = network_.sessions()[session];
   std::set<NodeId> running = stopped_;
   std::erase_if(running, [&](NodeId relay) { return down_.contains(relay); });
-  if (running.empty()) return std::set<NodeId>{};
+  if (running.empty()) return StopProof{};
   return prove_harmless(*SessionGraph(whole_, terms.policy), terms, failed_.at(terms.from), running);
 }
 
@@ -122,6 +128,7 @@ Harm::Kind StopPlanner::harm_to_routes(size_t session, size_t routes_left) const
 std::vector<Harm> StopPlanner::describe(const std::set<size_t>& failed, const std::set<size_t>& unproved) const {
   std::vector<Harm> harms;
   for (const size_t at : failed) {
+    if (stop_.stop_requested()) break;
     const size_t left = count(at, closed_for(at), network_.sessions()[at].z + 1).units;
     const bool keeps_its_routes = left > carried_[at].session.z && !unproved.contains(at);
     harms.push_back({keeps_its_routes ? Harm::Kind::kSlowed : harm_to_routes(at, left), at});
@@ -140,19 +147,19 @@ bool StopPlanner::stop(std::span<const NodeId> relays, std::vector<Harm>* harms)
   const std::set<NodeId> before = stopped_;
   stopped_.insert(relays.begin(), relays.end());
   std::vector<size_t> touched;
-  std::vector<Load> loads;
+  std::vector<Stripes> held;
   for (size_t at = 0; at < carried_.size(); ++at) {
-    if (std::ranges::none_of(relays, [&](NodeId relay) { return carried_[at].load.contains(relay); })) continue;
+    if (std::ranges::none_of(relays, [&](NodeId relay) { return carried_[at].stripes.load.contains(relay); })) continue;
     touched.push_back(at);
-    loads.push_back(carried_[at].load);
+    held.push_back(carried_[at].stripes);
   }
   std::set<size_t> unproved;
-  std::map<size_t, std::set<NodeId>> proofs;
-  for (size_t at = 0; at < carried_.size(); ++at) {
-    const std::optional<std::set<NodeId>>& relied_on = carried_[at].relied_on;
-    const auto matters = [&](NodeId relay) { return relied_on->empty() || relied_on->contains(relay); };
-    if (!relied_on || std::ranges::none_of(relays, matters)) continue;
-    std::optional<std::set<NodeId>> proof = prove(at);
+  std::map<size_t, StopProof> proofs;
+  for (size_t at = 0; at < carried_.size() && !stop_.stop_requested(); ++at) {
+    const std::optional<StopProof>& last = carried_[at].proof;
+    const auto matters = [&](NodeId relay) { return last->relied_on.empty() || last->relied_on.contains(relay); };
+    if (!last || std::ranges::none_of(relays, matters)) continue;
+    std::optional<StopProof> proof = prove(at);
     proof ? void(proofs[at] = std::move(*proof)) : void(unproved.insert(at));
     if (harms == nullptr && !unproved.empty()) {
       stopped_ = before;
@@ -162,12 +169,12 @@ bool StopPlanner::stop(std::span<const NodeId> relays, std::vector<Harm>* harms)
   std::set<size_t> failed = unproved;
   for (const size_t at : replan(touched)) failed.insert(at);
   if (failed.empty()) {
-    for (auto& [at, proof] : proofs) carried_[at].relied_on = std::move(proof);
+    for (auto& [at, proof] : proofs) carried_[at].proof = std::move(proof);
     return true;
   }
   if (harms != nullptr) *harms = describe(failed, unproved);
   stopped_ = before;
-  for (size_t turn = 0; turn < touched.size(); ++turn) hold(touched[turn], std::move(loads[turn]));
+  for (size_t turn = 0; turn < touched.size(); ++turn) hold(touched[turn], std::move(held[turn]));
   return false;
 }
 
@@ -175,8 +182,8 @@ bool StopPlanner::stop(std::span<const NodeId> relays, std::vector<Harm>* harms)
 bool StopPlanner::strands_a_bank(NodeId relay) const {
   std::vector<NodeId> unasked = network_.neighbours(relay);
   for (size_t at = 0; at < carried_.size(); ++at) {
-    const auto& [session, load, relied_on] = carried_[at];
-    if (!load.contains(relay) || std::erase(unasked, session.from) == 0) continue;
+    const auto& [session, stripes, proof] = carried_[at];
+    if (!stripes.load.contains(relay) || std::erase(unasked, session.from) == 0) continue;
     Conditions closed = closed_for(at);
     closed.closed_relays.insert(relay);
     if (count(at, closed, session.z + 1).units <= session.z) return true;
@@ -191,7 +198,7 @@ StopPlanner::Wave StopPlanner::choose(std::vector<NodeId> candidates, size_t mos
   });
   Wave wave;
   for (const NodeId relay : candidates) {
-    if (wave.relays.size() == most) break;
+    if (wave.relays.size() == most || stop_.stop_requested()) break;
     if (!strands_a_bank(relay) && stop({&relay, 1}, nullptr)) wave.relays.push_back(relay);
   }
   // To say who would be harmed, and how, takes far longer than to find that some session would.
@@ -201,6 +208,17 @@ StopPlanner::Wave StopPlanner::choose(std::vector<NodeId> candidates, size_t mos
   }
   if (!wave.relays.empty()) wave.must_wait.clear();
   return wave;
+}
+
+std::set<Route> StopPlanner::routes() const {
+  std::set<Route> routes;
+  for (const auto& [session, stripes, proof] : carried_) {
+    routes.insert(stripes.routes.begin(), stripes.routes.end());
+    if (proof) routes.insert(proof->routes.begin(), proof->routes.end());
+  }
+  const auto is_down = [&](NodeId relay) { return down_.contains(relay); };
+  std::erase_if(routes, [&](const Route& route) { return std::ranges::any_of(route, is_down); });
+  return routes;
 }
 
 }  // namespace relaymesh::planner

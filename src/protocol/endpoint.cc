@@ -1,6 +1,7 @@
 #include "protocol/endpoint.h"
 
 #include "base/overloaded.h"
+#include "protocol/blame/route_prober.h"
 #include "protocol/blame/test_routes.h"
 #include "protocol/key_finder.h"
 #include "protocol/receiving/receiver.h"
@@ -95,6 +96,11 @@ class EndpointCore final : public Endpoint, private Site {
   void start_now(NodeId to) override {
     if (unstarted_.contains(to)) turns_.run([&] { start_sender(to); });
     if (Sender* sender = find(senders_, to)) sender->caller().skip_turn();
+  }
+
+  void probe(const std::vector<wire::Route>& routes, const std::function<void(ProbedRoutes)>& done) override {
+    prober_.probe(
+        routes, [this](NodeId peer) { return !displaced_ && serves(context_.self(), peer); }, done);
   }
 
   [[nodiscard]] std::optional<Instant> calling_since() const override { return calling_since_; }
@@ -463,6 +469,7 @@ class EndpointCore final : public Endpoint, private Site {
   Uplinks uplinks_;
   Auditor auditor_;
   Tester tester_;
+  RouteProber prober_{context_, auditor_};
   Lookout lookout_;
   Services services_;
   Senders senders_;

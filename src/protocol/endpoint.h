@@ -2,6 +2,7 @@
 
 #include "base/result.h"
 #include "protocol/channel.h"
+#include "protocol/probed_routes.h"
 #include "protocol/relay.h"
 #include "protocol/reports.h"
 
@@ -70,6 +71,11 @@ class Endpoint : public wire::LinkListener {
   virtual Intake intake(NodeId to) = 0;
   /// Told when such a check has ended. It must not call back at once.
   std::function<void(NodeId to)> on_checked = [](NodeId) {};
+
+  /// Probes those of the routes that lead to a peer that it serves.
+  virtual void probe(const std::vector<wire::Route>& routes, const std::function<void(ProbedRoutes)>& done) {
+    done({.links_crossed = std::vector<std::optional<size_t>>(routes.size())});
+  }
 
   /// For a session in the map.
   [[nodiscard]] virtual SessionState state(NodeId to) const = 0;

@@ -4,9 +4,8 @@ import os
 
 from channel import Channel
 from fixture import Workload
-from known_bug import known_bug
 from member_group import Group
-from plain_mesh import CaseTest, Mesh
+from plain_mesh import CaseTest, Mesh, star
 from waiting import awaited, within
 
 # A bank's blame, and a link's failure, take 30 s to reach their last state.
@@ -85,14 +84,12 @@ class MayStopYesTest(CaseTest):
             mesh[relay].stop()
             self.assertFalse(within(SETTLING_S, is_refused, 0.3), "the session is refused after a yes")
 
-    @known_bug("refused after a yes")
     def test_no_refusal_follows_a_yes_that_counts_on_a_route_that_is_never_tested(self) -> None:
         """Without r3, the link from r1 to the dead r2 can be reached only through r4."""
         pairs = [("a", "r2"), ("a", "r3"), ("a", "r4"), ("b", "r2"), ("b", "r4"), ("r1", "r2"), ("r1", "r3"),
                  ("r1", "r4")]
         self.assert_no_refusal_after_a_late_yes(self.mesh(network_of(pairs, ["ab"], {})).start(), "r2", "r3")
 
-    @known_bug("refused after a yes")
     def test_no_refusal_follows_a_yes_beside_a_dead_relay_if_z_counts_carriers(self) -> None:
         pairs = [("a", "r1"), ("a", "r4"), ("a", "r6"), ("b", "r1"), ("b", "r2"), ("b", "r3"), ("b", "r5"),
                  ("r1", "r3"), ("r1", "r5"), ("r1", "r6"), ("r2", "r5"), ("r2", "r6"), ("r4", "r5"), ("r5", "r6")]
@@ -114,6 +111,14 @@ class MayStopYesTest(CaseTest):
             return len(mesh.operate("may-stop", "--max", 3).stdout.split()) > 1
 
         self.assertFalse(within(SETTLING_S, is_offered_two, 0.3), "more than one of its three relays may stop")
+
+    def test_a_group_with_several_workers_probes_for_all_its_peers(self) -> None:
+        mesh = self.mesh(star("abcd"))
+        group = Group(mesh)
+        for member in group.members:
+            member.configure(workers=2)
+        group.start()
+        awaited(lambda: allowed(mesh, "r1"), "r1 could stop", 0.3)
 
 
 class DarkCarrierTest(CaseTest):

@@ -5,6 +5,7 @@
 #include "fuzz/target.h"
 #include "network/view_delta.h"
 #include "node/messages.h"
+#include "node/probe_order.h"
 #include "planner/advice_codec.h"
 #include "planner/billing.h"
 #include "planner/certifier.h"
@@ -97,6 +98,7 @@ void run_report(ByteView input) {
   check_round_trip(
       input, [](ByteView bytes) { return node::decode_status(bytes, small_network()); }, kEncode);
   check_round_trip(input, node::decode_ledger_page, kEncode);
+  check_round_trip(input, node::decode_probe_order, kEncode);
   (void)node::open_report(node::ReportKind::kStatus, input);
 }
 

@@ -6,7 +6,6 @@ import subprocess
 
 from browser import chromium
 from fixture import Lab, MeshTest, eventually, parallel_paths, relaymesh
-from known_bug import known_bug
 from operator_tools import Operator, Traffic, metric, samples
 
 
@@ -68,7 +67,6 @@ class MayStopTest(MeshTest):
         self.assertEqual((refusal.returncode, refusal.stdout), (1, ""))
         self.assertIn("r1 must wait:\n  2 sessions would be refused: a>b, b>a", refusal.stderr)
 
-    @known_bug("counted on r3", by_chance=True)
     def test_no_yes_counts_on_a_relay_that_drops_everything_in_an_idle_mesh(self) -> None:
         lab = self.start(parallel_paths(3))
         eventually(lambda: ask(lab, "r1").returncode == 0, "r1 could stop", 0.2)

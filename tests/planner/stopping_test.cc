@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "planner/brute_force.h"
+#include "planner/shortfall.h"
 
 namespace relaymesh::planner {
 namespace {
@@ -45,22 +46,14 @@ int plain_max_flow(const Network& network, const Session& session, const Conditi
   return flow;
 }
 
-/// The links on which a sender meets these failures, once those relays have stopped.
-Conditions met_by(const Network& network, NodeId sender, const Conditions& real, const std::set<NodeId>& stopped) {
-  std::set reached{sender};
-  Conditions met;
-  for (size_t round = 0; round < network.nodes().size(); ++round) {
-    for (size_t at = 0; at < network.links().size(); ++at) {
-      const network::Link& link = network.links()[at];
-      if (!reached.contains(link.from)) continue;
-      if (is_closed(network, real, link.from, link.to)) {
-        met.closed_links.insert(static_cast<LinkId>(at));
-      } else if (network.is_relay(link.to) && !stopped.contains(link.to)) {
-        reached.insert(link.to);
-      }
-    }
+/// The links that these close.
+std::vector<LinkId> links_closed_by(const Network& network, const Conditions& closed) {
+  std::vector<LinkId> links;
+  for (size_t at = 0; at < network.links().size(); ++at) {
+    const network::Link& link = network.links()[at];
+    if (is_closed(network, closed, link.from, link.to)) links.push_back(static_cast<LinkId>(at));
   }
-  return met;
+  return links;
 }
 
 /// Four banks and 16 relays, with failures that all see and some that one bank sees.
@@ -89,8 +82,13 @@ struct TroubledMap {
     closed.closed_relays.insert(stopped.begin(), stopped.end());
     return plain_max_flow(network, network.sessions()[session], closed);
   }
-  /// Whether the stop costs the session a route that it needs, for some choice of which failures are real. A
-  /// failure that the stop hides from the sender takes no route away, unless the session is refused in any case.
+  /// One that is down has stopped already.
+  [[nodiscard]] std::set<NodeId> running(const std::vector<NodeId>& stopped) const {
+    std::set<NodeId> relays(stopped.begin(), stopped.end());
+    std::erase_if(relays, [&](NodeId relay) { return trouble.shared.closed_relays.contains(relay); });
+    return relays;
+  }
+  /// Whether the stop costs the session a route that it needs, for some choice of which failures are real.
   [[nodiscard]] bool may_lose_a_route(size_t at, const std::vector<NodeId>& stopped) const {
     const Session& session = network.sessions()[at];
     const Conditions all = trouble.for_sender(session.from);
@@ -100,15 +98,8 @@ struct TroubledMap {
       const auto is_left_out = [&](auto) { return std::exchange(bits, bits / 2) % 2 == 0; };
       std::erase_if(real.closed_relays, is_left_out);
       std::erase_if(real.closed_links, is_left_out);
-      // One that is down has stopped already.
-      std::set<NodeId> running(stopped.begin(), stopped.end());
-      std::erase_if(running, [&](NodeId relay) { return trouble.shared.closed_relays.contains(relay); });
-      const int z = static_cast<int>(session.z);
-      const int left = plain_max_flow(network, session, real);
-      const bool is_refused = left <= z && left + z < plain_max_flow(network, session, {});
-      const int needed = std::min(
-          z + 1, is_refused ? left : plain_max_flow(network, session, met_by(network, session.from, real, running)));
-      real.closed_relays.merge(running);
+      const int needed = std::min(static_cast<int>(session.z) + 1, plain_max_flow(network, session, real));
+      real.closed_relays.merge(running(stopped));
       if (plain_max_flow(network, session, real) < needed) return true;
     }
     return false;
@@ -122,6 +113,17 @@ struct TroubledMap {
         harmed.insert(at);
     }
     return harmed;
+  }
+  /// Those that are short of routes, on a map so thin that they may still take batches. For them a stop is a failure
+  /// beyond z, and no count of routes says what their gateways make of it.
+  [[nodiscard]] std::set<size_t> degraded() const {
+    std::set<size_t> sessions;
+    for (size_t at = 0; at < network.sessions().size(); ++at) {
+      const int z = static_cast<int>(network.sessions()[at].z);
+      const int whole = plain_max_flow(network, network.sessions()[at], {});
+      if (whole > z && whole <= 2 * z && flow(at) <= z) sessions.insert(at);
+    }
+    return sessions;
   }
 
   Random random;
@@ -142,7 +144,9 @@ TEST(StopPlanner, NamesTheSameSessionsAsAPlainMaxFlowOn200RandomMaps) {
         EXPECT_NE(harm.kind, Harm::Kind::kSlowed) << seed;
         harmed.insert(harm.session);
       }
-      ASSERT_EQ(harmed, map.harmed_by(stopped)) << seed;
+      std::set<size_t> expected = map.harmed_by(stopped);
+      std::ranges::set_intersection(std::set(harmed), map.degraded(), std::inserter(expected, expected.end()));
+      ASSERT_EQ(harmed, expected) << seed;
       ++answers.at(harmed.empty() ? 1 : 0);
     }
   }
@@ -160,9 +164,44 @@ TEST(StopPlanner, ChoosesAWaveThatHarmsNoneAndThatNoRelayCouldJoin) {
       if (std::ranges::count(wave.relays, relay) > 0) continue;
       std::vector<NodeId> more = wave.relays;
       more.push_back(relay);
-      ASSERT_FALSE(map.harmed_by(more).empty()) << seed;
+      if (!map.harmed_by(more).empty()) continue;
+      const std::vector<Harm> harms = StopPlanner(map.network, {}, map.allocation, map.trouble, 1).try_stop(more);
+      ASSERT_FALSE(harms.empty()) << seed;
+      for (const Harm& harm : harms) ASSERT_TRUE(map.degraded().contains(harm.session)) << seed;
     }
   }
+}
+
+/// The judge is the search by which a gateway refuses. It may have seen any part of the failures' links fail.
+TEST(StopPlanner, AllowsNoStopForWhichAGatewayWouldRefuseWhateverItHasSeen) {
+  int yeses_beside_a_shortfall = 0;
+  for (uint64_t seed = 0; seed < 600; ++seed) {
+    Random random = Random::from_seed(seed);
+    Session session{NodeId{0}, NodeId{1}, 1, static_cast<uint32_t>(1 + seed / 2 % 2)};
+    if (seed % 2 == 1) session.unit = network::FailureUnit::kCarrier;
+    const Network network =
+        with_sessions(random_network(random, {.sites = 2, .relays = 12, .density = 0.2}), {session});
+    const Allocation allocation = allocate(network, {.recoding = false, .threads = 1});
+    const PricedGraph whole(network, {});
+    const auto refuses = [&](const std::set<LinkId>& seen) {
+      return find_shortfall(whole, session, {.closed_links = seen}).exceeds_surplus;
+    };
+    for (uint16_t pair = 0; pair < 144 && allocation.verdicts[0].advice; ++pair) {
+      const auto dead = static_cast<NodeId>(2 + pair / 12);
+      const auto stopped = static_cast<NodeId>(2 + pair % 12);
+      if (dead == stopped || connectivity(whole, session, {{dead}}, session.z + 1).units > session.z ||
+          !StopPlanner(network, {}, allocation, {{{dead}}}, 1).try_stop({&stopped, 1}).empty())
+        continue;
+      ++yeses_beside_a_shortfall;
+      const std::vector<LinkId> links = links_closed_by(network, {{dead, stopped}});
+      for (int view = 0; view < 20; ++view) {
+        std::set<LinkId> seen;
+        std::ranges::copy_if(links, std::inserter(seen, seen.end()), [&](LinkId) { return random.below(4) > 0; });
+        ASSERT_FALSE(refuses(seen)) << seed;
+      }
+    }
+  }
+  EXPECT_GT(yeses_beside_a_shortfall, 50);
 }
 
 TEST(StopPlanner, TurnsNoNoIntoAYesForMoreDoubt) {

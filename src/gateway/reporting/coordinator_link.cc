@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kCountEvery = 1s;
 constexpr Duration kAccusationLasts = 1min;
 constexpr size_t kMostAccusedLinks = 64;
+/// Long enough for a status to reach every coordinator.
+constexpr Duration kRepeatsProbedFor = 5s;
 
 void describe_transport(SessionStatus& status, protocol::SessionReport session) {
   status.state = session.state;
@@ -66,7 +68,8 @@ class Link final : public CoordinatorLink {
         ledger_(loop, membership, facts_.member, facts_.started),
         reporter_(loop, membership,
                   {Reporter::kGatewayEvery, std::bind_front(&Link::describe, this),
-                   std::bind_front(&GatewayLedger::post, &ledger_), std::bind_front(&Link::read_status, this)}),
+                   std::bind_front(&GatewayLedger::post, &ledger_), std::bind_front(&Link::read_status, this),
+                   std::bind_front(&Link::probe, this)}),
         count_timer_(loop, [this] { count_then([this](Reading& reading) { accuse(std::move(reading.health)); }); }) {
     membership.on_change(lifetime_.guard([this] {
       count_then([this, map = membership_.map()](Reading&) {
@@ -113,6 +116,21 @@ class Link final : public CoordinatorLink {
     WallTime started;
     bool is_out_of_time = false;
   };
+
+  struct ProbedOrder {
+    uint64_t id = 0;
+    Instant ended;
+    protocol::ProbedRoutes routes;
+  };
+
+  void probe(const ProbeOrder& order) {
+    if (probing_.use_count() > static_cast<long>(kMostReportedOrders)) return;
+    facts_.probe(order.routes, lifetime_.guard([this, id = order.id, turn = probing_](protocol::ProbedRoutes routes) {
+      if (probed_.size() == kMostReportedOrders) probed_.erase(probed_.begin());
+      probed_.push_back({id, runtime_.now(), std::move(routes)});
+      reporter_.hurry();
+    }));
+  }
 
   void count() override {
     count_then([](Reading&) {});
@@ -264,6 +282,9 @@ class Link final : public CoordinatorLink {
     status.advice_tag = reading.stores.advice_tag;
     status.health = std::move(reading.health);
     for (const auto& [relay, accusation] : accusations_) status.accusations.push_back(accusation.bytes);
+    std::erase_if(probed_, [&](const ProbedOrder& order) { return runtime_.now() - order.ended > kRepeatsProbedFor; });
+    auto& probed = status.probed.emplace();
+    for (const ProbedOrder& order : probed_) probed[order.id] = order.routes;
     facts_.describe(status);
     status.group.member = facts_.member;
   }
@@ -282,6 +303,9 @@ class Link final : public CoordinatorLink {
   std::multimap<NodeId, SignedAccusation> accusations_;
   /// When each relay passed to another carrier.
   std::map<NodeId, Instant> changed_hands_;
+  std::vector<ProbedOrder> probed_;
+  /// Each order that is being carried out holds a copy.
+  std::shared_ptr<char> probing_ = std::make_shared<char>();
   AdviceKeeper advice_;
   GatewayLedger ledger_;
   Reporter reporter_;

@@ -28,6 +28,9 @@ class CoordinatorLink {
     WallTime started;  ///< What its incarnations were drawn with.
     /// All of its group, whether they answer or not.
     std::function<std::set<uint32_t>()> listed = [] { return std::set<uint32_t>(); };
+    /// Has every worker probe its part of the routes.
+    std::function<void(const std::vector<planner::Route>&, std::function<void(protocol::ProbedRoutes)>)> probe =
+        [](const auto&, const auto& reply) { reply({}); };
   };
 
   /// Call it after giving `membership` the listener that tells the workers of a map. The arguments outlive the result.
