@@ -18,7 +18,7 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from itertools import combinations
+from itertools import combinations_with_replacement
 from pathlib import Path
 
 from fixture import Lab, Workload, eventually, relaymesh
@@ -43,17 +43,23 @@ class Plot:
 
     @staticmethod
     def draw(chance: random.Random) -> "Plot":
+        """Most maps have so many routes that any answer is safe. So in most plots one stop could break the cut."""
+        is_tight = chance.random() < 0.85
         while True:
             drawn = Map.draw(chance)
             z, unit = chance.choice((drawn.z, drawn.z, drawn.z, drawn.z - 1)), chance.choice(("relay", "carrier"))
             carriers = {relay: f"c{chance.randrange(5)}" for relay in drawn.relays}
-            units = [{relay for relay in carriers if carriers[relay] == carrier} for carrier in set(carriers.values())]
-            if unit == "relay" or all("b" in drawn.reached(set().union(*out))
-                                      for out in combinations(units, min(z, len(units)))):
-                break
-        victims = chance.sample(drawn.relays, chance.choice((0, 1, 1, 1, 1, 2)))
-        faults = {relay: chance.choice(("kill", "kill", "kill", "drop", "drop", "flip")) for relay in victims}
-        return Plot(z, unit, drawn.links, carriers, faults, chance.random() < 0.5)
+            victims = chance.sample(drawn.relays, chance.choice((0, 1, 1, 1, 1, 2)))
+            faults = {relay: chance.choice(("kill", "kill", "kill", "drop", "drop", "flip")) for relay in victims}
+            plot = Plot(z, unit, drawn.links, carriers, faults, chance.random() < 0.5)
+            if plot.survives(z, set()) and not (is_tight and plot.survives(z + 1, set(victims))):
+                return plot
+
+    def survives(self, failures: int, out: set[str]) -> bool:
+        unit_of = self.carriers if self.unit == "carrier" else {relay: relay for relay in self.carriers}
+        network = Map(self.z, self.links, list(unit_of))
+        return all("b" in network.reached(out | {relay for relay in unit_of if unit_of[relay] in lost})
+                   for lost in combinations_with_replacement(sorted(set(unit_of.values())), failures))
 
     def workload(self, chance: random.Random) -> Workload:
         network = Workload(nodes=[(bank, "site", "", bank, 1000) for bank in "ab"])
