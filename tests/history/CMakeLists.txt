@@ -43,8 +43,8 @@ add_history_test(history_channels $<TARGET_FILE:relaymesh> --channels pay --seco
 add_history_test(history_group_channels $<TARGET_FILE:relaymesh> ${group} --channels pay --only kill wipe rollback)
 add_history_test(history_instant $<TARGET_FILE:relaymesh> --workers 2 --channels pay --instant pay --seconds 0 --resume-seconds 60)
 add_history_test(history_upgrade $<TARGET_FILE:relaymesh> --upgrade --channels pay --seconds 0 --resume-seconds 60)
-add_history_test(history_group_upgrade_to_stopping $<TARGET_FILE:relaymesh> ${group} --upgrade --channels pay --instant pay --only wipe)
-add_history_test(history_upgrade_to_workers $<TARGET_FILE:relaymesh> --upgrade --workers 4 --seconds 0 --resume-seconds 60)
+add_history_test(history_group_upgrade_to_stopping $<TARGET_FILE:relaymesh> ${group} --upgrade 0.6.0 --channels pay --instant pay --only wipe)
+add_history_test(history_upgrade_with_workers $<TARGET_FILE:relaymesh> --upgrade --workers 4 --seconds 0 --resume-seconds 60)
 add_history_test(history_group_upgrade $<TARGET_FILE:relaymesh> ${group} --upgrade --channels pay --seed 2
                  --only kill pause wipe rollback remove)
 

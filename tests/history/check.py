@@ -36,6 +36,8 @@ from timing import Progress, calm_waits, p99, pauses, resumptions, spared_waits 
 
 EXAMPLES_OF_EACH = 3
 LOADED_RETENTION_S = 8
+# It knows no properties, expiries or instant channels.
+WITHOUT_TERMS = "0.6.0"
 LEAST_OUTAGE_S = 1
 LONGEST_SHOWN = 12
 # With more, a wrong time of acceptance would pass.
@@ -123,7 +125,7 @@ def report(path: Path, expected: list[str] | None = None, is_whole: bool = True)
 
 
 def record_in_lab(lab: Lab, network: Path, path: Path, options: argparse.Namespace) -> None:
-    sessions, phases = sessions_in(network), Phases()
+    sessions, phases = sessions_in(network), Phases(has_release_without_terms=options.upgrade == WITHOUT_TERMS)
     with open(path, "w") as file:
         recorder = Recorder(file)
         for routes in routes_in(network):
@@ -137,7 +139,7 @@ def record_in_lab(lab: Lab, network: Path, path: Path, options: argparse.Namespa
         clients = {each: Clients(gateways, each, options.seed, phases, options.load, each.channel in options.instant)
                    for each in sessions}
         faults = faults_for(options)(lab, clients, gateways, recorder, options.seed, phases, options.only)
-        if options.upgrade and options.instant:
+        if phases.has_release_without_terms and options.instant:
             faults.mark_channels(options.channels, options.instant)
         faults.most_workers = options.workers
         drive(clients.values(), phases, options.seconds, faults)
@@ -156,7 +158,7 @@ def faults_for(options: argparse.Namespace) -> type[Faults]:
 
 
 def in_lab(options: argparse.Namespace) -> bool:
-    earlier = released_program() if options.upgrade else None
+    earlier = released_program(options.upgrade) if options.upgrade else None
     folder = Path(tempfile.mkdtemp(prefix=f"relaymesh-history-{options.seed}-"))
     print(f"The record and the nodes' logs are in {folder}, which stays unless the run passes.", flush=True)
     lab, path = Lab(folder / "run"), folder / "record.jsonl"
@@ -164,7 +166,7 @@ def in_lab(options: argparse.Namespace) -> bool:
     if options.workers and not options.network:
         network = hub_network(SPOKES[:2]).write(folder / "network")
     if options.channels:
-        marked = "" if earlier else " ".join(options.instant)
+        marked = "" if options.upgrade == WITHOUT_TERMS else " ".join(options.instant)
         named = Workload.network_in(network).set_channels(" ".join(options.channels), marked)
         network = named.write(folder / "network")
     retention_s = 1 if options.seed % 2 else LOADED_RETENTION_S if options.load == "heavy" else 3600
@@ -172,7 +174,7 @@ def in_lab(options: argparse.Namespace) -> bool:
     settings = ("--retention", retention_s, *compression, "--loss-percent", options.loss_percent,
                 *(("--members", options.members) if options.members else ()),
                 *(("--sites", options.sites, "--site-latency-ms", options.site_latency_ms) if options.sites else ()),
-                *(("--workers", options.workers) if options.workers and not earlier else ()),
+                *(("--workers", options.workers) if options.workers else ()),
                 *(("--witness",) if options.witness else ()))
     if shims := ["libunsynced.so"] * options.power_cuts + ["libslow_disk.so"] * options.takeovers:
         os.environ |= {"LD_PRELOAD": " ".join(str(Path(PROGRAM).resolve().parent / shim) for shim in shims),
@@ -246,7 +248,8 @@ def main() -> int:
     lab.add_argument("--power-cuts", action="store_true",
                      help="a gateway that dies loses or tears what it has not synced, and a bit of its log flips")
     lab.add_argument("--founding", action="store_true", help="turn each lone gateway into a group, under load")
-    lab.add_argument("--upgrade", action="store_true", help="start on the last release, and upgrade each node in turn")
+    lab.add_argument("--upgrade", nargs="?", const="0.7.0", choices=("0.6.0", "0.7.0"),
+                     help="start on that release, or the last, and upgrade each node in turn")
     lab.add_argument("--only", nargs="+", metavar="KIND", help="deal only these faults to the members")
     lab.add_argument("--expect", nargs="+", metavar="CHECK", help="pass only if these fail, as for a planted bug")
     clients = commands.add_parser("clients", help="run clients on a test mesh with empty stores; you apply the faults")

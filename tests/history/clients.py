@@ -49,7 +49,7 @@ class Phases:
     closing: threading.Event = field(default_factory=threading.Event)
     calm: threading.Event = field(default_factory=threading.Event)
     over: threading.Event = field(default_factory=threading.Event)
-    has_earlier_release: bool = False
+    has_release_without_terms: bool = False
 
     def until(self, condition: Callable[[], object], what: str) -> None:
         eventually(lambda: self.over.is_set() or condition(), what)
@@ -111,7 +111,7 @@ class Clients:
 
     def tasks(self) -> list[Callable[[], None]]:
         """Each needs a thread. All end once every batch is collected, or when the run is over."""
-        self._was_mixed = self._phases.has_earlier_release
+        self._was_mixed = self._phases.has_release_without_terms
         members = self._gateways.originals[self._session.receiver]
         tasks: list[Callable[[], None]] = [self._collect, *(partial(self._pulse, each) for each in self._senders)]
         if self._load != "light":
@@ -167,7 +167,7 @@ class Clients:
         with ThreadPoolExecutor() as pool:
             while not self._phases.closing.wait(chance.uniform(0, 0.05 if self._is_stoppable else 3)) or (
                     owed > 0 and not self._phases.over.is_set()):
-                is_mixed = self._phases.has_earlier_release
+                is_mixed = self._phases.has_release_without_terms
                 owed -= not is_mixed
                 group = [Submission(make_batch(next(ids)), may_give_up=False) for _ in range(chance.choice((1, 3, 6)))]
                 for submission in group:
@@ -295,8 +295,6 @@ class Clients:
                 self._collected = seq - 1
 
     def _vie(self, name: str) -> None:
-        while self._phases.has_earlier_release and self._busy():
-            time.sleep(RETRY_S)
         rival = Rival(self._gateways, self._session, name, self._chance(name))
         rival.run(self._busy, self._highest_receipt, lambda: self._collected)
 

@@ -72,7 +72,7 @@ class Faults(ABC):
         """Each needs a thread, and ends with its last fault undone."""
 
     def mark_channels(self, channels: list[str], instant: list[str]) -> None:
-        """An earlier release's map has no marks."""
+        """The map of 0.6.0 has no marks."""
         self._map.set_channels(" ".join(channels), " ".join(instant))
 
     def upgrade_tasks(self) -> list[Callable[[], None]]:
@@ -80,7 +80,6 @@ class Faults(ABC):
         if not isinstance(self._lab, MixedLab):
             return []
         self._not_yet_seen.add(UPGRADE)
-        self._phases.has_earlier_release = True
         return [partial(self._upgrade_in_turn, self._lab)]
 
     def _upgrade_in_turn(self, lab: MixedLab) -> None:
@@ -95,7 +94,7 @@ class Faults(ABC):
                 with self._under("stop", node):
                     lab.install(node)
                 self._phases.until(lambda: lab.is_upgraded(node) and answers(lab.gateway(node)), f"{node} was upgraded")
-        self._phases.has_earlier_release = False
+        self._phases.has_release_without_terms = False
         self._not_yet_seen.discard(UPGRADE)
 
     @contextmanager
@@ -172,8 +171,6 @@ class Faults(ABC):
             self._choose_workers(Path(self._nodes[node]["settings"]))
 
     def _choose_workers(self, settings: Path) -> None:
-        if isinstance(self._lab, MixedLab) and not Path(f"{settings}.upgraded").exists():
-            return
         others = re.sub(r"(?m)^workers = .*\n", "", settings.read_text())
         settings.write_text(f"workers = {self._worker_chance.randint(1, self.most_workers)}\n{others}")
 
@@ -199,7 +196,7 @@ class Faults(ABC):
             with self._recorded(kind, session.receiver if kind == "close" else session.name):
                 with self._map.ended(kind, session):
                     time.sleep(chance.uniform(0, 1.5))
-                    if kind == "remove" and not self._phases.has_earlier_release:
+                    if kind == "remove":
                         self._gather_statements(session)
         self._not_yet_seen.discard(kind)
 

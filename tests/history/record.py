@@ -64,7 +64,7 @@ class Exchange:
     properties: dict[str, str] = field(default_factory=dict)  # put
     expires_at: str | None = None  # put
     withdraws: bool = False  # ask
-    # put: whether some gateway ran an earlier release, or had in this run.
+    # put: whether some gateway ran 0.6.0, which knows no terms, or had in this run.
     releases: Literal["", "mixed", "upgraded"] = ""
 
     def plain(self) -> "Exchange":

@@ -27,8 +27,8 @@ set_tests_properties(upgrade_released PROPERTIES ENVIRONMENT "${environment}" SK
 add_test(NAME upgrade_leases COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/leases_test.py)
 set_tests_properties(upgrade_leases PROPERTIES ENVIRONMENT "${environment}" SKIP_RETURN_CODE 77 PROCESSORS 2 TIMEOUT 900)
 
-add_test(NAME upgrade_dated COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/dated_test.py)
-set_tests_properties(upgrade_dated PROPERTIES ENVIRONMENT "${environment}" SKIP_RETURN_CODE 77 PROCESSORS 2 TIMEOUT 900)
+add_test(NAME upgrade_properties COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/properties_test.py)
+set_tests_properties(upgrade_properties PROPERTIES ENVIRONMENT "${environment}" SKIP_RETURN_CODE 77 PROCESSORS 2 TIMEOUT 900)
 
 add_test(NAME upgrade_instant COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/instant_test.py)
 set_tests_properties(upgrade_instant PROPERTIES ENVIRONMENT "${environment}" SKIP_RETURN_CODE 77 PROCESSORS 2 TIMEOUT 900)

@@ -1,4 +1,4 @@
-"""An instant channel works while its relays and either gateway run the last release."""
+"""An instant channel works while its relays and either gateway run 0.6.0, which knows no such channels."""
 
 import os
 import unittest
@@ -9,7 +9,7 @@ from fixture import PATIENCE_S, eventually, parallel_paths
 from operator_tools import Operator, samples
 from releases import MixedLab, released_program
 
-RELEASED = released_program()
+RELEASED = released_program("0.6.0")
 
 
 class MixedInstantTest(TwoBanks):

@@ -1,4 +1,4 @@
-"""A collector of this release goes on while its inbox passes between members with leases and members without."""
+"""A collector of this release goes on while its inbox passes between members of this release and of the last."""
 
 import unittest
 

@@ -88,7 +88,7 @@ class ReleasedTest(TwoBanks):
     def test_cursors_ids_and_receipts_outlive_an_upgrade_of_the_receiver_first(self) -> None:
         self.carry_through("bank-b", "bank-a")
 
-    def test_the_last_release_refuses_a_store_after_a_kill_and_opens_it_after_a_stop(self) -> None:
+    def test_the_last_release_opens_a_store_after_a_kill_and_after_a_stop(self) -> None:
         def end(how: signal.Signals) -> "subprocess.CompletedProcess[str]":
             node = self.lab.nodes()["bank-b"]
             os.kill(node["pid"], how)
@@ -97,34 +97,33 @@ class ReleasedTest(TwoBanks):
 
         self.upgrade("bank-b")
         self.send_with(RELEASED, "first")
-        self.assertIn("If a newer release wrote it", end(signal.SIGKILL).stderr)
+        self.assertRegex(end(signal.SIGKILL).stdout, r"(?s)from bank-a +1 .*is sound")
         self.upgrade("bank-b")
         self.assertRegex(end(signal.SIGTERM).stdout, r"(?s)from bank-a +1 .*is sound")
 
-    def test_markup_is_compressed_only_once_the_receiver_is_upgraded_too(self) -> None:
+    def compress_markup(self, upgraded: str) -> None:
         xml = relaymesh("lab", "sample", "--transfers", 1000).stdout.encode()
-        self.upgrade("bank-a")
-        self.await_session()
-        self.send("plain", xml)
-        self.assertEqual((self.a.session()["compression"], self.a.session()["compression_saved_bytes"]), ("none", 0))
-        status = self.a.command("status")
-        self.assertIn("must upgrade first: bank-b", status)
-        self.assertNotIn("would have saved", status)
-        self.upgrade("bank-b")
+        self.upgrade(upgraded)
         self.await_session()
         self.send("packed", xml)
         self.assertEqual(self.a.session()["compression"], "markup")
         self.assertGreater(self.a.session()["compression_saved_bytes"], len(xml) * 2 / 3)
         self.b.command("receive", "bank-a", self.files / "incoming")
-        self.assertEqual(list(contents_of(self.files / "incoming").values()), [xml, xml])
+        self.assertEqual(list(contents_of(self.files / "incoming").values()), [xml])
 
-    def test_a_released_sender_that_cannot_hear_a_refusal_of_compression_is_served_and_reported(self) -> None:
+    def test_markup_is_compressed_for_a_released_receiver(self) -> None:
+        self.compress_markup(upgraded="bank-a")
+
+    def test_markup_is_compressed_by_a_released_sender(self) -> None:
+        self.compress_markup(upgraded="bank-b")
+
+    def test_a_released_sender_heeds_a_refusal_of_compression(self) -> None:
         self.upgrade("bank-b")
         self.b.restart_with(accepted_compression="none")
         self.a.restart_with(compression=True)
         self.await_session()
         self.send("text", b"x" * 100_000)
-        self.assertIn("compression_refused_in_vain", Path(self.lab.nodes()["bank-b"]["log"]).read_text())
+        self.assertEqual((self.a.session()["compression"], self.a.session()["compression_saved_bytes"]), ("none", 0))
 
     def test_released_nodes_take_maps_with_tombstones_and_statements(self) -> None:
         self.upgrade("bank-a")
@@ -182,19 +181,18 @@ class ReleasedTest(TwoBanks):
         publish("")
         collected = "/v1/inbox/bank-a/collected?channel=pay"
         self.assertEqual(self.b.curl("POST", collected, "-d", json.dumps({"through": 1, "chain": chain})).status, 204)
-        eventually(lambda: self.a.curl("GET", "/v1/outbox/bank-b?channel=pay").json.get("collected_through") == 1,
-                   "the sender heard of it")
         self.b.kill()
         self.b.restore("old")
         self.b.start()
         eventually(lambda: self.b.curl("GET", collected).json.get("awaited_through") == 1, "the batch was held")
         publish("pay")
-        eventually(lambda: self.b.curl("GET", collected).json.get("through") == 1, "it had its mark back")
+        eventually(lambda: self.a.curl("PUT", "/v1/outbox/bank-b/new?channel=pay", "-d", "2").status == 200, "it went")
+        self.assertEqual(self.b.curl("GET", collected).json.get("awaited_through"), 1)
 
-    def test_an_upgraded_sender_hears_of_a_released_receivers_collection_in_a_removed_channel(self) -> None:
+    def test_a_restored_released_receiver_holds_what_it_collected_in_a_removed_channel(self) -> None:
         self.collect_in_a_removed_channel_and_restore(upgraded="bank-a")
 
-    def test_a_released_sender_hears_of_an_upgraded_receivers_collection_in_a_removed_channel(self) -> None:
+    def test_a_restored_receiver_holds_what_it_collected_in_a_released_senders_removed_channel(self) -> None:
         self.collect_in_a_removed_channel_and_restore(upgraded="bank-b")
 
     def collect_while_away_and_restore_before_the_return(self, upgraded: str) -> None:
@@ -241,9 +239,6 @@ class ReleasedTest(TwoBanks):
         self.upgrade("bank-b", "coordinator")
         self.assertEqual(poll().status, 200)
 
-        shutil.copytree(Path(self.lab.nodes()["coordinator"]["data_dir"]) / "maps", operator.folder / "ends")
-        self.assertIn("bank-a>bank-b: gets a tombstone for its end by version 2", operator.publish())
-        self.assertEqual(poll().status, 200)
         self.b.kill()
         self.b.restore("old")
         self.b.start()

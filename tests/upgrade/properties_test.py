@@ -1,21 +1,20 @@
-"""Receipts gain their time of acceptance, and bundles their search by name, as a mesh leaves the last release."""
+"""Batches gain their properties as a mesh leaves 0.6.0, and have their time of acceptance throughout."""
 
 import json
 import shutil
 import subprocess
 import unittest
-from itertools import count
 from pathlib import Path
 
 from banks import Bank, TwoBanks
-from fixture import PATIENCE_S, PROGRAM, ROOT, eventually, relaymesh
+from fixture import PATIENCE_S, PROGRAM, ROOT, eventually
 from operator_tools import answers
 from releases import MixedLab, released_program
 
-RELEASED = released_program()
+RELEASED = released_program("0.6.0")
 
 
-class DatedTest(TwoBanks):
+class PropertiesTest(TwoBanks):
     def setUp(self) -> None:
         self.files = self.folder()
 
@@ -43,11 +42,22 @@ class DatedTest(TwoBanks):
                           "--operator-key", self.lab.dir / "operator.pub")
         return "accepted_at" in json.loads(receipt.read_text())
 
+    def takes_properties(self, batch_id: str) -> bool:
+        """It waits for a receipt or a refusal. A gateway of 0.6.0 refuses the parameter."""
+        def is_decided() -> bool:
+            statuses.append(self.a.curl("PUT", path, "-d", "1", "-H", "Batch-Properties: a=b").status)
+            return statuses[-1] in (200, 400)
+
+        path = f"{self.a.outbox(batch_id)}?details=required&wait={PATIENCE_S}"
+        statuses: list[int] = []
+        eventually(is_decided, f"{batch_id} was decided")
+        return statuses[-1] == 200
+
     def run_with(self, program: str | Path, *words: str | Path) -> None:
         done = subprocess.run([program, *words], capture_output=True, text=True, timeout=PATIENCE_S)
         self.assertEqual(done.returncode, 0, done)
 
-    def test_no_property_is_dropped_in_silence_and_the_last_release_verifies_a_receipt_that_has_some(self) -> None:
+    def test_no_property_is_dropped_in_silence_and_the_old_release_verifies_a_receipt_that_has_some(self) -> None:
         self.start_released()
         (self.files / "file").write_text("1")
         self.assertIn("without its properties",
@@ -60,21 +70,20 @@ class DatedTest(TwoBanks):
         eventually(lambda: self.a.put("x", b"1", "-H", "Batch-Properties: a=b").status == 200, "it was accepted")
         self.assertTrue(self.is_dated("x"))
 
-    def test_send_gives_the_last_release_no_batch_whose_expiry_it_would_ignore(self) -> None:
+    def test_send_gives_the_old_release_no_batch_whose_expiry_it_would_ignore(self) -> None:
         self.start_released()
         (self.files / "late").write_text("1")
         self.a.command("send", "bank-b", self.files / "late", "--expires", "0", status=1)
         self.assertEqual(self.a.curl("GET", self.a.outbox("late")).status, 404, "it was accepted without its expiry")
 
-    def test_batches_are_dated_once_both_gateways_are_upgraded_and_the_last_release_verifies_them(self) -> None:
+    def test_batches_are_dated_at_every_stage_and_the_old_release_verifies_them(self) -> None:
         self.start_released()
         self.upgrade("bank-a")
-        self.assertFalse(self.is_dated("early"))
+        self.assertTrue(self.is_dated("early"))
         self.assertEqual(self.a.put("x", b"1", "-H", "Batch-Properties: a=b").outcome, "400 bad_request")
         self.upgrade("bank-b")
         eventually(lambda: self.b.read(2, wait=0).status == 204, "the gateways had compared chains")
         self.assertTrue(self.is_dated("late"))
-        self.assertFalse(self.is_dated("early"))
         bundle = self.files / "bundle"
         self.a.command("bundle", "export", "--id", "late", "--output", bundle)
         self.run_with(RELEASED, "bundle", "verify", bundle, "--operator-key", self.lab.dir / "operator.pub")
@@ -83,34 +92,27 @@ class DatedTest(TwoBanks):
         self.start_released()
         for node in ("bank-b", "bank-a"):
             self.upgrade(node)
-        self.assertTrue(self.is_dated("dated"))
+        eventually(lambda: self.takes_properties("x"), "it was accepted")
         self.b.kill()
         shutil.rmtree(self.b.data_dir / "store")
         Path(f"{self.b.settings_file}.upgraded").unlink()
         self.b.start()
         eventually(lambda: "must upgrade" in self.a.command("status"), "the sender said why it had stopped")
         self.upgrade("bank-b")
-        eventually(lambda: "batch-accepted-at" in self.b.read(1).headers, "the batch had come again")
+        eventually(lambda: "batch-properties" in self.b.read(1).headers, "the batch had come again")
 
-    def test_groups_date_batches_only_once_their_last_member_is_upgraded(self) -> None:
+    def test_groups_take_properties_only_once_their_last_member_is_upgraded(self) -> None:
         self.start_released(members=3)
         members = [f"bank-{bank}.{number}" for bank in "ab" for number in (1, 2, 3)]
         for member in members:
-            self.assertFalse(self.is_dated(f"before-{member}"))
+            self.assertTrue(self.is_dated(f"before-{member}"))
+            self.assertFalse(self.takes_properties(f"refused-{member}"))
             self.upgrade(member)
-        tries = count()
-        eventually(lambda: self.is_dated(f"after-{next(tries)}"), "a batch was dated")
+        eventually(lambda: self.takes_properties("after"), "it was accepted")
         for member in ("bank-a.2", "bank-b.3"):
             self.lab.fault("kill", member)
-        self.assertTrue(self.is_dated("last"))
-
-    def test_a_bundle_from_the_last_release_says_that_it_has_only_ids(self) -> None:
-        self.start_released()
-        self.send("monday", b"1", "--header", "Batch-Name: EOD.csv")
-        bundle = self.files / "bundle"
-        self.assertIn("Only ids were searched", self.a.command("bundle", "export", "--id", "EOD.csv", "-o", bundle))
-        self.assertIn("Only ids were searched",
-                      relaymesh("bundle", "verify", bundle, "--operator-key", self.lab.dir / "operator.pub").stdout)
+        eventually(lambda: self.takes_properties("last"), "it was accepted")
+        self.assertTrue(self.is_dated("plain"))
 
 
 if __name__ == "__main__":
