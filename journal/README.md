@@ -200,6 +200,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [The operator's history](history.md)
 - [The package, and testing the deployment page](packaging.md)
 - [Refusing releases before 0.4.1](old-releases.md)
+- [Refusing releases before 0.6.0](releases-before-060.md)
 - [What a signer must see](weaker-maps.md)
 
 ## Bugs that are open, in whole or in part

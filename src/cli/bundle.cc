@@ -11,6 +11,7 @@
 #include "bank/client/fields.h"
 #include "base/base64.h"
 #include "base/files.h"
+#include "base/too_old.h"
 #include "cli/gateway_access.h"
 #include "ledger/days.h"
 #include "network/signed_map.h"
@@ -32,8 +33,6 @@ struct WrittenBundle {
   uint64_t receipts = 0;
   /// The peers of the pages whose seals say that they may lack some.
   std::set<std::string> unsure;
-  /// Whether every page's gateway looked at files' names.
-  bool by_name = true;
 };
 
 /// Keeps other exports from this draft, for as long as the descriptor lasts.
@@ -69,9 +68,9 @@ Result<WrittenBundle> write_bundle(bank::Client& client, const custody::BundleHe
             bank::peer_path("archive", {peer, header.scope.channel},
                             fmt::format("/{}?{}&after={}", direction, query, io::percent_encode(after)));
         RM_ASSIGN(const boost::json::value page, client.get(target, "/lines"));
+        if (header.by_name && !bank::flag_at(page, "/by_name")) return fail("the gateway {}", kTooOld);
         if (!write_all(file, as_bytes(bank::text_at(page, "/lines")))) return cannot("write", path);
         written.receipts += bank::count_at(page, "/receipts");
-        written.by_name &= bank::flag_at(page, "/by_name");
         knows_channel |= !bank::flag_at(page, "/unknown_channel");
         if (bank::flag_at(page, "/may_lack_some")) written.unsure.insert(peer);
         after = bank::text_at(page, "/next");
@@ -102,16 +101,12 @@ Status export_bundle(BundleOptions& options) {
   RM_ASSIGN(const Descriptor lock, lock_draft(partial));
   options.header.by_name = !options.header.scope.id.empty();
   Result<WrittenBundle> written = write_bundle(client, options.header, partial);
-  // Each seal covers the header, so one that claimed too much means starting again.
-  if (written && !written->by_name && std::exchange(options.header.by_name, false))
-    written = write_bundle(client, options.header, partial);
   if (written && ::rename(partial.c_str(), options.file.c_str()) != 0) written = cannot("write", options.file);
   if (!written) {
     ::unlink(partial.c_str());
     return tl::unexpected(written.error());
   }
   fmt::print("Saved {} receipt{} as {}.\n", written->receipts, written->receipts == 1 ? "" : "s", options.file);
-  print_unsearched_names(options.header);
   if (!written->unsure.empty()) {
     fmt::print(
         "It may lack some with {}: the gateway has yet to catch up, or no longer holds them. Ask for that side's "

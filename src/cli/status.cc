@@ -122,7 +122,7 @@ void print_compression(const json::array& sessions) {
   }
   saving = std::min(saving, streamed - saved);
   if (!limited.empty()) {
-    fmt::print("\nThese peers allow less compression than this bank chose, or must upgrade first: {:.300}\n",
+    fmt::print("\nThese peers allow less compression than this bank chose: {:.300}\n",
                fmt::to_string(fmt::join(limited, ", ")));
   }
   if (saved > 0) {

@@ -1,9 +1,11 @@
 // What nodes post to the coordinator, and the ledger that the operator reads back.
 
+#include "base/too_old.h"
 #include "coordinator/answers.h"
 #include "coordinator/day_bill.h"
 #include "coordinator/service.h"
 #include "group/types.h"
+#include "io/log.h"
 #include "node/key_proof.h"
 
 namespace relaymesh::coordinator {
@@ -51,6 +53,19 @@ Status check_page(const node::LedgerPage& page, const network::Map& map, node::D
   return {};
 }
 
+/// A relay of 0.4.1 or 0.5.0, or a member of 0.5.0, shows its release to no one else.
+void name_if_too_old(node::NodeStatus& status, const std::string& name, const WatchedNode* known) {
+  const std::string& release = status.program_version;
+  if (!release.starts_with("0.") || release.find('.', 2) != 3 || release[2] >= '6') return;
+  if (status.problem.empty()) status.problem = fmt::format("it {}", kTooOld);
+  const uint32_t member = status.group.member;
+  if (known != nullptr && std::ranges::any_of(known->members, [&](const auto& process) {
+        return process.second.status.group.member == member && process.second.status.program_version == release;
+      }))
+    return;
+  io::log_warning("node_too_old", {{"node", name}, {"member", member}, {"reason", fmt::format("it {}", kTooOld)}});
+}
+
 }  // namespace
 
 void Service::read_report(const Call& call, node::ReportKind kind, TakeReport take) {
@@ -89,6 +104,7 @@ void Service::post_status(const Call& call) {
               [this, exchange = call.exchange](const node::Report& report, const Buffer&) -> Status {
                 roots_in_use_[report.bank] = node::map_root_of_status(report.body);
                 RM_ASSIGN(node::NodeStatus status, node::decode_status(report.body, map().network));
+                name_if_too_old(status, map().network.node(report.bank).name, board_.current(report.bank, loop_.now()));
                 incidents_.take(report.bank, std::exchange(status.accusations, {}), map(), board_);
                 const std::optional<node::ProbeOrder> order = stops_.probes().on_status(report.bank, status);
                 board_.take(report.bank, map().network.is_relay(report.bank), std::move(status), loop_.now(),

@@ -42,9 +42,6 @@ struct StoreContext {
   Instant epoch;
   std::function<void(const Event&)> on_event = [](const Event&) {};
   std::map<PeerChannel, WayBack> ways_back;
-  /// These reach another channel's `Receiver::mark_at` and `Sender::take_carried_mark`.
-  std::function<Mark(const PeerChannel&, uint64_t seq)> mark_to_carry;
-  std::function<void(const PeerChannel&, const Mark&)> on_carried_mark;
   bool displaced = false;
   std::function<bool()> is_isolated = [] { return false; };
   /// Whether the map has a session to this bank, or a member's other stores may have.

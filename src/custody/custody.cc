@@ -45,14 +45,6 @@ class GatewayCustody : public Custody {
     if (context_.commons->ask_for_room) context_.grant.limit = 0;
     context_.lasting_bytes = context_.books->lasting_bytes();
     context_.books->shelf().on_failure([this](const Error& error) { context_.store->fail_to_read(error); });
-    context_.mark_to_carry = [this](const PeerChannel& from, uint64_t seq) {
-      const auto found = find_in(inboxes_, from);
-      return found != inboxes_.end() ? found->second.receiver().mark_at(seq) : Mark{};
-    };
-    context_.on_carried_mark = [this](const PeerChannel& to, const Mark& mark) {
-      if (const auto found = find_in(outboxes_, to); found != outboxes_.end())
-        found->second.sender().take_carried_mark(mark);
-    };
     open_sessions();
     tick_timer_.set_after(kTickInterval);
   }

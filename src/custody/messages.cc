@@ -12,15 +12,14 @@ namespace {
 /// Of everything here. It stands in each question and in the answer that opens a channel.
 constexpr uint8_t kVersion = 2;
 
-// Release 0.4.1 also sends tag 6 in a status, 4 in a head question and 1 in a checkpoint. They are skipped, and must
-// not be used again.
+// Releases up to 0.7.0 give a meaning to these tags, so they must not be used again: 6 in a status, 3 and 4 in a head
+// question, 7 and 8 in its answer, 3 in a position and 1 in a checkpoint.
 enum ProgressTag : uint8_t {
   kMarkTag = 1,
   kLargestBatchTag = 2,
   kFullTag = 3,
   kCursorTag = 4,
   kChallengeTag = 5,
-  kCarriedMarkTag = 6,
   kLabelFormatTag = 7,
   kAbilitiesTag = 8,
   kStopsTag = 9,
@@ -33,21 +32,12 @@ enum HeadAnswerTag : uint8_t {
   kHeardForksTag = 4,
   kReceiversEraTag = 5,
   kHeardResolvedAtTag = 6,
-  kOppositeUncollectedTag = 7,
-  kOppositeCollectedTag = 8,
   kKeptDropListTag = 9
 };
-enum HeadQuestionTag : uint8_t {
-  kSendersEraTag = 1,
-  kHeardEraTag = 2,
-  kWantsListsTag = 3,
-  kDepartedTag = 4,
-  kDropListVersionTag = 5
-};
+enum HeadQuestionTag : uint8_t { kSendersEraTag = 1, kHeardEraTag = 2, kDropListVersionTag = 5 };
 enum PositionTag : uint8_t {
   kPositionForksTag = 1,
   kPositionResolvedAtTag = 2,
-  kUncollectedTag = 3,
   kCollectedTag = 4,
   kPerhapsCollectedTag = 5,
   kPositionTurnTag = 6,
@@ -93,14 +83,9 @@ void write_agreement(Writer& writer, uint8_t tag, const std::optional<Agreement>
 Agreement read_agreement(Reader& reader) { return {reader.varint(kMaxSeq), read_stops(reader)}; }
 
 void write_collections(Writer& writer, const Position& position) {
-  ByChannel collected = position.unsigned_collected;
-  if (position.lists) {
-    write_by_channel(writer, kUncollectedTag, position.lists->uncollected);
-    collected.insert(position.lists->collected.begin(), position.lists->collected.end());
-  }
-  if (!collected.empty()) write_by_channel(writer, kCollectedTag, collected);
+  if (!position.unsigned_collected.empty()) write_by_channel(writer, kCollectedTag, position.unsigned_collected);
   if (position.perhaps_collected) write_count(writer, kPerhapsCollectedTag, *position.perhaps_collected);
-  if (position.turn) write_extension(writer, kPositionTurnTag, [&](Writer& value) { position.turn->write(value); });
+  write_extension(writer, kPositionTurnTag, [&](Writer& value) { position.turn.write(value); });
 }
 
 ByChannel read_by_channel(Reader& reader) {
@@ -147,7 +132,8 @@ Question read_question(Reader& reader) {
                       .forked = reader.varint(1) == 1,
                       .collected = reader.varint(kMaxSeq),
                       .awaited = reader.varint(kMaxSeq),
-                      .read = {reader.varint(kMaxSeq), reader.array<32>()}};
+                      .read = {reader.varint(kMaxSeq), reader.array<32>()},
+                      .is_too_old = true};
     case 2:
       return NamesQuestion{.after = reader.varint(kMaxSeq),
                            .through = reader.varint(kMaxSeq),
@@ -311,11 +297,6 @@ Bytes encode(const Progress& progress, const Epoch& usual) {
   }
   if (progress.challenge > 0)
     write_extension(writer, kChallengeTag, [&](Writer& value) { value.varint(progress.challenge); });
-  if (const CarriedMark& carried = progress.carried; carried.mark.seq > 0) {
-    write_extension(writer, kCarriedMarkTag, [&](Writer& value) {
-      write(value.text(carried.channel).varint(carried.mark.seq), carried.mark.collected, usual);
-    });
-  }
   if (progress.label_format) write_count(writer, kLabelFormatTag, *progress.label_format);
   if (progress.abilities != 0) write_count(writer, kAbilitiesTag, progress.abilities);
   if (progress.stops.last > 0) write_extension(writer, kStopsTag, [&](Writer& value) { write(value, progress.stops); });
@@ -333,10 +314,6 @@ std::optional<Progress> decode_progress(ByteView bytes, const Epoch& usual) {
     if (tag == kLabelFormatTag) progress.label_format = value.varint();
     if (tag == kAbilitiesTag) progress.abilities = value.varint();
     if (tag == kStopsTag) progress.stops = read_stops(value);
-    if (tag == kCarriedMarkTag) {
-      progress.carried.channel = value.text(kMaxChannelNameBytes);
-      progress.carried.mark = {value.varint(kMaxSeq), read_signed(value, usual)};
-    }
     if (tag == kStatusTurnTag) progress.turn = CollectorTurn::read(value);
     if (tag == kFullTag) progress.full = true;
     if (tag == kChallengeTag) progress.challenge = value.varint();
@@ -354,8 +331,6 @@ Bytes encode(const Question& question) {
                           if (head.receivers_era > 0)
                             write_extension(writer, kHeardEraTag,
                                             [&](Writer& value) { value.varint(head.receivers_era); });
-                          if (head.wants_lists) write_extension(writer, kWantsListsTag, [](Writer&) {});
-                          if (!head.departed.empty()) write_by_channel(writer, kDepartedTag, head.departed);
                           if (head.drop_list_version) write_count(writer, kDropListVersionTag, *head.drop_list_version);
                         },
                         [&](const Position& position) {
@@ -401,8 +376,6 @@ std::optional<Question> decode_question(ByteView bytes) {
     auto* head = std::get_if<HeadQuestion>(&question);
     if (head != nullptr && tag == kSendersEraTag) head->era = read_era(value);
     if (head != nullptr && tag == kHeardEraTag) head->receivers_era = value.varint();
-    if (head != nullptr && tag == kWantsListsTag) head->wants_lists = true;
-    if (head != nullptr && tag == kDepartedTag) head->departed = read_by_channel(value);
     if (head != nullptr && tag == kDropListVersionTag) head->drop_list_version = value.varint();
     auto* position = std::get_if<Position>(&question);
     if (position != nullptr && tag == kPositionForksTag) position->forks = ForkCount::resolving(value.varint(kMaxSeq));
@@ -410,7 +383,10 @@ std::optional<Question> decode_question(ByteView bytes) {
       position->forks.resolved_at = value.varint(position->forks.steps);
     if (position != nullptr && tag == kCollectedTag) position->unsigned_collected = read_by_channel(value);
     if (position != nullptr && tag == kPerhapsCollectedTag) position->perhaps_collected = value.varint(kMaxSeq);
-    if (position != nullptr && tag == kPositionTurnTag) position->turn = CollectorTurn::read(value);
+    if (position != nullptr && tag == kPositionTurnTag) {
+      position->turn = CollectorTurn::read(value);
+      position->is_too_old = false;
+    }
     if (position != nullptr && tag == kPositionDropListTag) position->drop_list = DropList::read(value);
     if (position != nullptr && tag == kPositionAgreementTag) position->agreement = read_agreement(value);
     auto* echo = std::get_if<Echo>(&question);
@@ -438,10 +414,6 @@ Bytes encode(const HeadAnswer& answer) {
   if (answer.forks) write_count(writer, kHeardForksTag, answer.forks->steps);
   write_era(writer, kReceiversEraTag, answer.era);
   if (answer.forks && answer.forks->steps > 0) write_count(writer, kHeardResolvedAtTag, answer.forks->resolved_at);
-  if (answer.lists) {
-    write_by_channel(writer, kOppositeUncollectedTag, answer.lists->uncollected);
-    write_by_channel(writer, kOppositeCollectedTag, answer.lists->collected);
-  }
   write_drop_list(writer, kKeptDropListTag, answer.drop_list);
   return writer.take();
 }

@@ -12,14 +12,6 @@
 
 namespace relaymesh::custody {
 
-/// The mark of a channel that has left the map, and so has no status of its own: see recovery/old_peers.h.
-struct CarriedMark {
-  std::string channel;
-  Mark mark;
-
-  bool operator==(const CarriedMark&) const = default;
-};
-
 /// The bits of what a receiver states for one stream. journal/next-formats.md gives out the others.
 enum Ability : uint8_t { kReadsProperties = 1 << 0, kUnpacksMarkup = 1 << 2, kRefusesFullCompression = 1 << 4 };
 
@@ -46,12 +38,10 @@ struct Progress {
   Cursor cursor;
   /// Each new number asks for an Echo.
   uint64_t challenge = 0;
-  /// As in `Options`. A head's answer has it, unless it is of 0.4.1, and a status only if it has changed since.
+  /// As in `Options`. A head's answer has it, and a status only if it has changed since.
   std::optional<uint64_t> label_format;
-  /// Only in a head's answer, and none up to release 0.5.0.
+  /// Only in a head's answer. A receiver that states none runs a release before 0.6.0, and is refused.
   uint64_t abilities = 0;
-  /// One of the head question's `departed` that is now collected.
-  CarriedMark carried;
   /// For the sender to keep. It is left out once the sender has it.
   CollectorTurn turn;
 
@@ -68,12 +58,6 @@ constexpr uint64_t run_weight(uint64_t batch_bytes) { return batch_bytes + 2048;
 using ByChannel = std::map<std::string, uint64_t>;
 inline constexpr size_t kMostListedChannels = 64;
 
-/// Written for a peer of 0.4.1, and never read: see recovery/old_peers.h.
-struct ChannelLists {
-  ByChannel uncollected;  ///< The last batch with a receipt, where that is not collected.
-  ByChannel collected;
-};
-
 /// Answered with a HeadAnswer, once all that the receiver has taken in is synced.
 struct HeadQuestion {
   /// By the sender, which will need them from here if it loses its disk.
@@ -81,10 +65,6 @@ struct HeadQuestion {
   std::optional<Era> era;
   /// Of the last takeover there that the sender has heard of.
   uint64_t receivers_era = 0;
-  /// Only release 0.4.1 does.
-  bool wants_lists = false;
-  /// Asks for the marks at these batches to be carried. Only if either side is of release 0.4.1.
-  ByChannel departed;
   /// The version of the sender's. Up to release 0.6.0, a sender keeps none.
   std::optional<uint64_t> drop_list_version;
 };
@@ -105,11 +85,9 @@ struct HeadAnswer {
   Part part;
   /// A place in the chain whose batches its bank has collected, or may collect, before they come again.
   Cursor ahead;
-  /// The most that any position has stated. Up to 0.3.3, a receiver keeps no count.
+  /// The most that any position has stated.
   std::optional<ForkCount> forks;
   std::optional<Era> era;
-  /// Of the opposite direction.
-  std::optional<ChannelLists> lists;
   /// Only if it is later than the sender's.
   DropList drop_list;
 };
@@ -148,15 +126,16 @@ struct Position {
   /// the stream's own channel counts.
   ByChannel unsigned_collected;
   /// The bank may have collected this far while the channel was out of the map, unheard. Zero once a mark covers that.
-  /// Nothing if the sender knows of no end, as one of 0.4.1 never does.
+  /// Nothing if the sender knows of no end.
   std::optional<uint64_t> perhaps_collected;
-  /// The last that the sender has synced. Up to release 0.5.0, a sender keeps none.
-  std::optional<CollectorTurn> turn;
-  std::optional<ChannelLists> lists;
+  /// The last that the sender has synced.
+  CollectorTurn turn;
   /// Until it has lapsed.
   DropList drop_list;
   /// Only if some batch could be stopped, and never up to release 0.7.0. Echoes bring the later ones.
   std::optional<Agreement> agreement;
+  /// Set in reading: it has no `turn`, so a release before 0.6.0 sent it.
+  bool is_too_old = false;
 
   [[nodiscard]] Cursor furthest() const { return {std::max(receipted, offered), link}; }
 };

@@ -85,13 +85,13 @@ struct Extensions<Heartbeat> {
       });
     }
     if (heartbeat.stall > 0s) write_extension(out, kStall, [&](Writer& value) { value.varint(heartbeat.stall / 1ms); });
-    if (heartbeat.store_format > 0) put_extension(out, kStoreFormat, heartbeat.store_format);
+    put_extension(out, kStoreFormat, heartbeat.store_format);
     if (!heartbeat.offers.empty()) put_extension(out, kOffers, heartbeat.offers);
   }
   static void read(Reader& in, Heartbeat& heartbeat) {
     heartbeat.is_too_old = true;
     read_extensions(in, [&](uint64_t tag, Reader& value) {
-      if (tag == kContacts) heartbeat.is_too_old = false;
+      if (tag == kStoreFormat) heartbeat.is_too_old = false;
       if (tag == kPromised) heartbeat.promised_bytes = value.varint();
       if (tag == kFree) heartbeat.free_bytes = value.varint();
       if (tag == kSites) get_sites(value, heartbeat.directory);

@@ -147,10 +147,10 @@ struct Heartbeat {
   bool is_fenced = false;          ///< As `Host::is_fenced`.
   Duration stall{};                ///< As `Stalls::own`.
   std::vector<ShardId> dead_ends;  ///< As `DeadEnds::shards`.
-  uint64_t store_format = 0;       ///< As `Host::newest_store_format`. A member of 0.4.1 leaves it out.
+  uint64_t store_format = 0;       ///< As `Host::newest_store_format`.
   std::vector<ShardId> offers;     ///< As `DeadEnds::offers`. A member of 0.7.0 or earlier makes none.
 
-  /// Set in reading: it has no `contacts`, so a release before 0.4.1 sent it.
+  /// Set in reading: it has no `store_format`, so a release before 0.5.0 sent it. Those of 0.5.0 and 0.6.0 look alike.
   bool is_too_old = false;
 };
 

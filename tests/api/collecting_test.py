@@ -362,6 +362,28 @@ class CollectingTest(TwoBanks):
         eventually(lambda: len(reads) > 2 or process.poll() is not None, "it asked again or gave up")
         self.assertIsNone(process.poll())
 
+    def test_a_gateway_that_knows_no_leases_is_too_old_to_collect_from(self) -> None:
+        gateway = self.lab.gateway("bank-b")
+
+        class WithoutLeases(http.server.BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                answer = gateway.request("GET", self.path)
+                fields = {**answer.headers, "Content-Length": str(len(answer.body)), "Connection": "close"}
+                head = "".join(f"{name}: {value}\r\n" for name, value in fields.items())
+                self.wfile.write(f"HTTP/1.0 {answer.status} X\r\n{head}\r\n".encode() + answer.body)
+
+            def do_POST(self) -> None:
+                self.rfile.read(int(self.headers["Content-Length"]))
+                self.wfile.write(b'HTTP/1.0 405 X\r\n\r\n{"error": "method_not_allowed", "message": "no"}')
+
+        self.send("paid", b"1")
+        server = self.enterContext(http.server.HTTPServer(("127.0.0.1", 0), WithoutLeases))
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.shutdown)
+        self.b.environment["RELAYMESH_GATEWAY"] = f"http://127.0.0.1:{server.server_port}"
+        self.assertIn("upgrade it to 0.7.0 first", self.b.command("receive", "bank-a", self.files / "new", status=1))
+        self.assertEqual(contents_of(self.files / "new"), {})
+
     def test_receiving_from_all_fails_if_its_last_check_gets_no_answer(self) -> None:
         class Gateway(http.server.BaseHTTPRequestHandler):
             def do_GET(self) -> None:

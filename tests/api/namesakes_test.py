@@ -1,5 +1,6 @@
 """`trace`, `status` and bundles answer from all that is held: no earlier file passes for a later one of its name."""
 
+import hashlib
 import re
 import socket
 import unittest
@@ -44,6 +45,22 @@ class NamesakesTest(TwoBanks):
         self.assertRegex(self.a.command("bundle", "export", "--id", "EOD.csv", "-o", bundle), r"^Saved 3 [^\n]*\n$")
         said = self.a.command("bundle", "verify", bundle, "--operator-key", self.lab.dir / "operator.pub")
         self.assertRegex(said, 'named "EOD.csv":\n  bank-a to bank-b: 3, from batch 1 to 4\n')
+
+    def test_a_bundle_that_041_exported_says_that_it_has_only_ids(self) -> None:
+        self.send("monday", b"1", *NAMED)
+        bundle = self.files / "bundle"
+        self.a.command("bundle", "export", "--id", "monday", "-o", bundle)
+        header = bundle.read_text().splitlines(keepends=True)[0].replace(',"by_name":true', "")
+        query = f"bundle={hashlib.sha256(header.encode()).hexdigest()}&id=monday"
+        lines = header
+        for side in ("sent", "received"):
+            page = {"next": ""}
+            while (page := self.a.curl("GET", f"/v1/archive/bank-b/{side}?{query}&after={page['next']}").json)["next"]:
+                lines += page["lines"]
+            lines += page["lines"]
+        bundle.write_text(lines)
+        self.assertIn("Only ids were searched",
+                      self.a.command("bundle", "verify", bundle, "--operator-key", self.lab.dir / "operator.pub"))
 
     def test_trace_and_a_bundle_say_so_if_old_receipts_were_not_kept(self) -> None:
         self.send_and_forget("monday", receipt_retention_seconds=0)

@@ -24,6 +24,16 @@ TEST_F(CoordinatorTest, OnlyABankSpeaksForItself) {
   EXPECT_EQ(ledger_total().bytes, 5);
 }
 
+TEST_F(CoordinatorTest, NamesANodeOfAReleaseBefore060) {
+  start();
+  for (const auto& [release, is_too_old] :
+       {std::pair("0.4.1", true), {"0.6.0", false}, {"0.5.0", true}, {"0.7.0", false}, {"0.10.0", false}}) {
+    const Bytes report = sign_report(node::ReportKind::kStatus, encode(node::NodeStatus{release}), kOak, key(kOak));
+    ASSERT_TRUE(call({.method = "POST", .target = "/v1/status", .body = Buffer::copy_of(report)}));
+    EXPECT_EQ(text("/v1/nodes").find("upgrade it to 0.7.0 first") != std::string::npos, is_too_old) << release;
+  }
+}
+
 TEST_F(CoordinatorTest, AGatewayThatStopsForGoodPostsItsLastPage) {
   start();
   std::optional<Gateway> gateway(std::in_place, loop, east);

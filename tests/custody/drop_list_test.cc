@@ -43,7 +43,7 @@ TEST(DropList, KeepsAnEarlierForksBatchesUntilALaterNameIsForgotten) {
 TEST(DropList, TheLongestFitsIntoAPosition) {
   const Bytes question =
       encode(Position{.drop_list = DropList().with(fork_doubting(1, DropList::kMostBatches), {}, 0)});
-  EXPECT_LT(question.size(), protocol::kMaxQuestionBytes * 2 / 3) << "a peer of 0.4.1 also gets lists of channels";
+  EXPECT_LT(question.size(), protocol::kMaxQuestionBytes * 2 / 3);
   const DropList heard = std::get<Position>(decode_question(question).value()).drop_list;
   EXPECT_THAT(heard.prefixes_of("2048", 0), SizeIs(1));
   EXPECT_THAT(heard.prefixes_of("2049", 0), IsEmpty());

@@ -109,6 +109,20 @@ TEST_F(ForgingSender, IsBelievedWhenItTellsTheTruth) {
   expect_only(3, 2);
 }
 
+TEST_F(ForgingSender, OfAReleaseBefore060IsRefusedUntilItIsUpgraded) {
+  // Such a position ends before the collector's turn.
+  Bytes position = encode(Position{.round = 1});
+  while (!decode_question(position) || !std::get<Position>(decode_question(position).value()).is_too_old)
+    position.pop_back();
+  channel->ask(position, 0, [](ByteView) { ADD_FAILURE() << "it was answered"; });
+  time.run_for(1s);
+  EXPECT_EQ(channel->aborted, "alpha runs a release before 0.6.0: upgrade it to 0.7.0 first");
+  EXPECT_EQ(beta->inbox_stats(kAlpha).problem, channel->aborted);
+  EXPECT_THAT(beta.log, ::testing::Contains("stream_refused"));
+  connect();
+  EXPECT_EQ(beta->inbox_stats(kAlpha).problem, "");
+}
+
 TEST_F(ForgingSender, GetsNoReceiptForANameWithoutBytes) {
   const Chain lie = chain_of({"a", "b", "c", "never sent"});
   const Record name = NameRecord{label_of("never sent")};
@@ -208,6 +222,7 @@ class ForgingReceiver : public Forgery, protocol::StreamSink {
     const Head head = chain.head(chain.last());
     answer = {
         .progress = {.seq = head.seq, .stored = sign(StatementKind::kStored, head, kBeta)}, .head = head, .sent = sent};
+    answer.progress.abilities = abilities_for(Compression::kFull);
     if (collected > 0)
       answer.progress.mark = {collected, sign(StatementKind::kCollected, chain.head(collected), kBeta)};
     reopen();
@@ -251,6 +266,22 @@ TEST_F(ForgingReceiver, IsBelievedWhenItTellsTheTruth) {
   restart(alpha, {});
   show(truth, kept(), 2);
   EXPECT_THAT(receipt("c"), HasReceipt(3));
+}
+
+TEST_F(ForgingReceiver, OfAReleaseBefore060IsRefusedUntilItIsUpgraded) {
+  show(truth, kept(), 2);
+  answer.progress.abilities = 0;
+  reopen();
+  EXPECT_EQ(channel->aborted, "beta runs a release before 0.6.0: upgrade it to 0.7.0 first");
+  EXPECT_EQ(alpha->outbox_stats(kBeta).problem, channel->aborted);
+  EXPECT_THAT(alpha.log, ::testing::Contains("stream_aborted"));
+  // Each is all that 0.6.0 states under that setting.
+  for (const Compression accepted : {Compression::kNone, Compression::kMarkup, Compression::kFull}) {
+    answer.progress.abilities = abilities_for(accepted);
+    reopen();
+    EXPECT_EQ(channel->aborted, std::nullopt);
+    EXPECT_EQ(alpha->outbox_stats(kBeta).problem, "");
+  }
 }
 
 TEST_F(ForgingReceiver, CannotWriteIntoTheSendersChain) {

@@ -173,6 +173,18 @@ TEST_P(LaterVersion, OpensWithEveryBatchAndSignatureInItsPlace) {
   EXPECT_EQ(custody::to_json(value_of(banks.receipt("kept"))) + "\n", json);
 }
 
+/// Up to 0.4.1, a disk did not record which end it saw, and a map had no tombstones.
+TEST_P(LaterVersion, HoldsTheUncollectedBatchesOfASessionThatLeftWithNoTombstone) {
+  TwoBanks banks;
+  banks.channel.reset();
+  banks.set_sessions({});
+  banks.restart(banks.beta, load("beta", kFixture.parent_path() / GetParam()));
+  banks.time.run_for(2s);
+  EXPECT_THAT(banks.inbox(), ElementsAre("collected", "kept", "newest"));
+  EXPECT_EQ(banks.beta->inbox_stats(TwoBanks::kAlpha).awaited_seq, 13);
+  EXPECT_THAT(banks.beta->inboxes_left_in_doubt(), IsEmpty());
+}
+
 INSTANTIATE_TEST_SUITE_P(Stored, LaterVersion, ::testing::Values("store-v2", "store-v3"));
 
 }  // namespace

@@ -8,7 +8,7 @@ namespace {
 
 using ::testing::HasSubstr;
 
-constexpr const char* kUpgradeStep = "runs a release before 0.4.1: upgrade it to 0.4.1 first";
+constexpr const char* kUpgradeStep = "runs a release before 0.6.0: upgrade it to 0.7.0 first";
 
 class TooOldMember : public ::testing::Test {
  protected:

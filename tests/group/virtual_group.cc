@@ -13,7 +13,7 @@ using group::ShardId;
 
 namespace {
 
-/// Cuts a heartbeat off where one of 0.4.0 ends.
+/// Cuts a heartbeat off where one of 0.4.1 ends.
 Buffer as_too_old(Buffer message) {
   while (message.view().front() == group::Heartbeat::kKind) {
     const std::optional<group::Message> parsed = group::parse_message(message);

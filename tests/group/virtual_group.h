@@ -125,7 +125,7 @@ class VirtualGroup {
   std::function<void(group::MemberId to, const group::Message&)> on_sent;
   /// Told of the owner, at each confirmation.
   std::function<void(group::MemberId, group::ShardId)> on_confirmed;
-  /// Their heartbeats end as those of 0.4.0 do.
+  /// Their heartbeats end as those of 0.4.1 do.
   group::Members too_old;
   /// They read only store format 0, and the others 1 too.
   group::Members plain_readers;

@@ -24,7 +24,7 @@ class UpgradingTest(PageTest):
 
         self.hand_over_a_later_release()
         with self.under(Load("folder", "bank-a"), Load("folder", "bank-b")):
-            *first, (place, asking), (_, upgrading), banks, desk = steps_of("upgrading", "From 0.4.1 on")
+            *first, (place, asking), (_, upgrading), banks, desk = steps_of("upgrading", "From 0.6.0 or 0.7.0")
             with self.under(Load("curl", "bank-a"), Load("curl", "bank-b")):
                 self.take(first)
                 for relay in RELAYS:

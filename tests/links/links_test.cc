@@ -354,7 +354,7 @@ TEST_P(Links, ANeighbourThatIsTooOldIsNamedAndGetsNoLinkUntilItIsUpgraded) {
     };
     too_old->links->close(other_id, "test");
     EXPECT_TRUE(
-        until([node = other, id = old_id] { return node->report(id).trouble.ends_with("upgrade it to 0.4.1 first"); }));
+        until([node = other, id = old_id] { return node->report(id).trouble.ends_with("upgrade it to 0.7.0 first"); }));
     EXPECT_FALSE(other->up[old_id]);
     too_old->underlay.intercept = nullptr;
     ASSERT_TRUE(all_up());

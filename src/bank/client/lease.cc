@@ -8,6 +8,7 @@
 #include "bank/client/fields.h"
 #include "base/files.h"
 #include "base/random.h"
+#include "base/too_old.h"
 #include "io/log.h"
 
 namespace relaymesh::bank {
@@ -24,18 +25,21 @@ std::string new_collector_name() {
   return fmt::format("{}/{}", io::percent_encode(host.data()), to_hex(Random::from_system().array<8>()));
 }
 
-/// A gateway of 0.4.1 says so itself. A proxy may know only the requests of that release.
-bool shows_no_leases(const Answer& answer, bool has_had_one) {
-  if (answer.code() == "method_not_allowed" || answer.code() == "not_found") return true;
-  return !has_had_one && answer.code().empty() && std::ranges::count(std::array{403, 404, 405, 501}, answer.status) > 0;
+bool is_from_gateway_without_leases(const Answer& answer) {
+  return answer.code() == "method_not_allowed" || answer.code() == "not_found";
+}
+
+/// It may pass only the requests that it lists.
+bool is_from_proxy_without_leases(const Answer& answer) {
+  return answer.code().empty() && std::ranges::count(std::array{403, 404, 405, 501}, answer.status) > 0;
 }
 
 void warn_of_no_leases() {
   static std::once_flag warned;
   std::call_once(warned, [] {
     io::log_warning("collecting_without_lease",
-                    {{"reason", "the gateway, or a proxy, knows no leases, so a second collector would go unnoticed"},
-                     {"action", "upgrade the gateway and all members of its group"}});
+                    {{"reason", "a proxy does not pass leases, so a second collector would go unnoticed"},
+                     {"action", "let it pass POST /v1/inbox/*/lease and /lease/renew"}});
   });
 }
 
@@ -84,7 +88,8 @@ Status Lease::ask(uint64_t uncollected, const Turn& turn) {
     note_rival(*answer);
     return answer->refusal();
   }
-  if (awaited_ == 0 && shows_no_leases(*answer, has_had_one_)) {
+  if (is_from_gateway_without_leases(*answer)) return fail("the gateway knows no leases, so it {}", kTooOld);
+  if (awaited_ == 0 && !has_had_one_ && is_from_proxy_without_leases(*answer)) {
     warn_of_no_leases();
     next_try_ = Clock::now() + keeper_.term() / kTriesInLeaseTerm;
     return {};
@@ -167,9 +172,7 @@ void Lease::quote(boost::json::object& body) const {
 }
 
 void Lease::note(const Answer& answer) {
-  // An owner of 0.4.1 refuses a collection that quotes a lease.
-  const bool is_unknown = shows_no_leases(answer, true) || answer.code() == "bad_request";
-  if (held_.number == 0 || (answer.code() != "lease_lost" && !is_unknown)) return;
+  if (held_.number == 0 || answer.code() != "lease_lost") return;
   // Two collectors with one name, as from a snapshot of the disk, must not take it from each other in turn.
   if (const uint64_t latest = count_at(answer.body, "/lease"); latest > held_.number) awaited_ = latest;
   keeper_.forget(held_.peer);

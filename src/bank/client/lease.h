@@ -9,7 +9,7 @@ namespace relaymesh::bank {
 ///
 /// The collector's name is kept in its private folder, and is bound to that folder, so a copy is another collector.
 /// Each claim bears a stamp that the cursor has saved, so a cursor that has gone back does not know the last one.
-/// A gateway of 0.4.1 has no leases, and every claim then succeeds.
+/// Behind a proxy that has never passed a lease there is none, and every claim then succeeds.
 class Lease {
  public:
   /// As in the answer that grants a lease.

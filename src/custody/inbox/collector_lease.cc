@@ -44,9 +44,9 @@ void CollectorLease::follow_receiver() {
   if (receiver_.has_all() && !last_at_start_) last_at_start_ = receiver_.durable();
   follow_senders_turn();
   follow_start();
-  if (const std::optional<Position>& position = receiver_.position()) {
+  if (receiver_.position()) {
     follow_missed_collection();
-    awaiting_sender_.wake(0, position->turn ? book_.lease().kept_turn : kMaxSeq);
+    awaiting_sender_.wake(0, book_.lease().kept_turn);
   }
   const uint64_t claimed = within_chain(book_.lease().claimed.through);
   const uint64_t lost = std::max(book_.lease().lost_through, receiver_.once_released().seq);

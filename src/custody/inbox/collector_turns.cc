@@ -36,8 +36,7 @@ void end_for_news(LeaseRecord& lease) {
 
 bool CollectorLease::needs_sender(const std::string& collector) const {
   const LeaseRecord& lease = book_.lease();
-  const std::optional<Position>& position = receiver_.position();
-  if (receiver_.is_stopped() || (position && !position->turn)) return false;
+  if (receiver_.is_stopped()) return false;
   return lease.turn.alias != alias_of(collector) || lease.kept_turn < lease.awaited_turn;
 }
 
@@ -130,8 +129,7 @@ void CollectorLease::store_claim(LeaseRecord lease, Reply<void> reply) {
 
 void CollectorLease::await_turn(uint64_t number, Instant deadline, Reply<void> reply) {
   const LeaseRecord& lease = book_.lease();
-  const std::optional<Position>& position = receiver_.position();
-  if (lease.kept_turn >= number || (position && !position->turn)) {
+  if (lease.kept_turn >= number) {
     // The next owner must not take the turn for one that is still awaited.
     return lease.awaited_turn >= number ? context_.reply_when_durable(std::move(reply)) : reply({});
   }
@@ -194,7 +192,7 @@ void CollectorLease::follow_missed_collection() {
 void CollectorLease::follow_senders_turn() {
   const std::optional<Position>& position = receiver_.position();
   if (!position) return;
-  const CollectorTurn kept = position->turn.value_or(CollectorTurn{});
+  const CollectorTurn kept = position->turn;
   if (kept.number > book_.lease().kept_turn) {
     LeaseRecord lease = book_.lease();
     // A collector hands over in order, so its later turn covers an earlier one.

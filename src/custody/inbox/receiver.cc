@@ -1,7 +1,7 @@
 #include "custody/inbox/receiver.h"
 
 #include "base/overloaded.h"
-#include "custody/recovery/old_peers.h"
+#include "base/too_old.h"
 #include "custody/room/room.h"
 
 namespace relaymesh::custody {
@@ -127,8 +127,7 @@ void Receiver::await_echo(std::function<void(bool)> done) {
 }
 
 bool Receiver::sender_lacks_turn() const {
-  return position_ && !forked() && position_->turn && *position_->turn != turn_ &&
-         position_->turn->number <= turn_.number;
+  return position_ && !forked() && position_->turn != turn_ && position_->turn.number <= turn_.number;
 }
 
 void Receiver::show_turn(const CollectorTurn& turn) {
@@ -170,7 +169,6 @@ void Receiver::retry_if_full() {
 void Receiver::tick() {
   if (book_.part() && !link_ && context_.runtime.now() > last_data_at_ + kPartLife) book_.drop_part();
   retry_if_full();
-  if (link_) carry_mark();
   if (link_ && link_->label_format) follow_label_format();
   // A status may be lost.
   if (!awaiting_echo_.empty() || (link_ && sender_lacks_turn())) owe_status(Urgency::kUrgent);
@@ -299,7 +297,6 @@ Read<Progress> Receiver::progress() {
   next.full = full();
   next.challenge = echoed_ < challenges_ ? challenges_ : 0;
   next.cursor = cursor_.seq > durable_ ? cursor_ : Cursor{};
-  next.carried = link_->carried;
   next.turn = link_->position_round > 0 && sender_lacks_turn() ? turn_ : CollectorTurn{};
   return progress_.emplace(next);
 }
@@ -368,6 +365,7 @@ void Receiver::on_question(ByteView bytes, std::function<void(Bytes)> answer) {
   if (!question) return abort("a question came that this release cannot read");
   std::visit(Overloaded{[&](const HeadQuestion& head) { take_head_question(head, std::move(answer)); },
                         [&](const Position& position) {
+                          if (position.is_too_old) return abort(fmt::format("{} {}", book_.peer(), kTooOld));
                           if (!position.forked) answer({});
                           take_position(position);
                           if (position.forked) answer_once_synced(std::move(answer));
@@ -413,14 +411,12 @@ void Receiver::take_head_question(const HeadQuestion& head, std::function<void(B
     book_.set_lease(std::move(lease));
   }
   keep_names_for_sender(head.names_kept_for);
-  link_->departed = head.departed;
   if (link_->head_questions.size() >= kMostHeadQuestions) return;
-  link_->head_questions.emplace_back([this, wants_lists = head.wants_lists, version = head.drop_list_version,
-                                      answer = std::move(answer)](HeadAnswer given) {
-    if (wants_lists) given.lists = lists_for_old_peer(*context_.books, book_);
-    if (version && *version < book_.drop_list().version()) given.drop_list = book_.drop_list();
-    answer(encode(given));
-  });
+  link_->head_questions.emplace_back(
+      [this, version = head.drop_list_version, answer = std::move(answer)](HeadAnswer given) {
+        if (version && *version < book_.drop_list().version()) given.drop_list = book_.drop_list();
+        answer(encode(given));
+      });
   if (!link_->answering_heads) answer_heads();
 }
 
@@ -478,6 +474,7 @@ Read<HeadAnswer> Receiver::head_answer() {
 void Receiver::take_position(const Position& position) {
   if (position.round <= link_->position_round) return;
   if (std::exchange(link_->position_round, position.round) == 0) checked_cursors_.clear();
+  if (stats_.problem.ends_with(kTooOld)) stats_.problem.clear();
   if (position.read.seq > 0) checked_cursors_.push_back(position.read);
   if (checked_cursors_.size() > kMostCheckedCursors) checked_cursors_.pop_front();
   // A sender that knows of no end sets no bound on what was collected after it. Later batches do not raise this one.

@@ -80,8 +80,6 @@ class Receiver : public protocol::StreamSink {
   void confirm(Reply<void> reply);
   /// As `Custody::final_statement`.
   void final_statement(std::optional<uint64_t> through, Reply<std::string> reply);
-  /// Empty unless that batch's collection is synced.
-  [[nodiscard]] Mark mark_at(uint64_t seq) const;
   void retry_if_full();
   void tick();
 
@@ -100,8 +98,8 @@ class Receiver : public protocol::StreamSink {
   /// Whether it has left the map, and a statement names a later batch than this disk has.
   [[nodiscard]] bool is_behind_its_end() const;
   [[nodiscard]] std::string doubt_of_end() const;
-  /// Takes up one of the link's `departed` that is collected, unless the sender has yet to take the last.
-  void carry_mark();
+  /// Empty unless that batch's collection is synced.
+  [[nodiscard]] Mark mark_at(uint64_t seq) const;
   [[nodiscard]] bool hurries_through(uint64_t seq) const {
     return seq > durable_ && (context_.is_instant(book_) || (hurried_seq_ > durable_ && hurried_seq_ <= seq));
   }
@@ -208,9 +206,6 @@ class Receiver : public protocol::StreamSink {
     /// As last stated. Once it has changed every status has it, since the sender may miss any one status or answer.
     std::optional<uint64_t> label_format;
     bool has_format_changed = false;
-    /// As the last head question had it, and the one of them that statuses carry.
-    ByChannel departed;
-    CarriedMark carried;
     bool answering_heads = false;
     bool has_dates = false;
     bool aborted = false;

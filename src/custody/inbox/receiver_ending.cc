@@ -131,16 +131,4 @@ Mark Receiver::mark_at(uint64_t seq) const {
   return head ? Mark{seq, notary_.sign(StatementKind::kCollected, *head)} : Mark{};
 }
 
-void Receiver::carry_mark() {
-  CarriedMark& carried = link_->carried;
-  if (link_->departed.contains(carried.channel) && link_->departed.at(carried.channel) == carried.mark.seq) return;
-  carried = {};
-  for (const auto& [channel, seq] : link_->departed) {
-    const Mark mark = context_.mark_to_carry({book_.peer(), channel}, seq);
-    if (mark.seq == 0) continue;
-    carried = {channel, mark};
-    return owe_status(protocol::Urgency::kUnasked);
-  }
-}
-
 }  // namespace relaymesh::custody

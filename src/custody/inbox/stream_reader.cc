@@ -175,13 +175,9 @@ bool StreamReader::read_chunk() {
 }
 
 bool StreamReader::take_frame(store::Pieces frame, Intake& intake) {
-  if (markup::is_frame(frame)) {
-    if (accepted_ == Compression::kNone) return refuse_stream(fail("markup was compressed, though that is refused"));
-  } else if (std::exchange(accepted_, Compression::kFull) != Compression::kFull) {
-    // To refuse the stream would stop the bank's batches, and show relays the same sizes again.
-    context_.on_event({Event::Level::kWarning, "compression_refused_in_vain", book_.label(),
-                       "the sender compresses all text, as release 0.5.0 or earlier does whatever it is told"});
-  }
+  const bool is_markup = markup::is_frame(frame);
+  if (accepted_ < (is_markup ? Compression::kMarkup : Compression::kFull))
+    return refuse_stream(fail("{} was compressed, though that is refused", is_markup ? "markup" : "all text"));
   // Only so short a chunk can add to the dictionary, which the next may need.
   if (chunk_bytes_ > markup::kMostLessonBytes) {
     intake.add_packed(std::move(frame), chunk_bytes_, dictionary_);

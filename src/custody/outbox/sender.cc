@@ -1,6 +1,6 @@
 #include "custody/outbox/sender.h"
 
-#include "custody/recovery/old_peers.h"
+#include "base/too_old.h"
 
 namespace relaymesh::custody {
 namespace {
@@ -37,8 +37,9 @@ void Sender::on_open(protocol::SendChannel& channel) {
   ask_head([this](const HeadAnswer& head) {
     const std::optional<Firm> firm = book_.firm().follow(head.era, link_->channel.receivers_key());
     if (!firm) return abort(fenced_cause(book_.peer()));
-    if ((!head.progress.label_format && book_.label_format() > kPlainLabels) ||
-        ((head.progress.abilities & kReadsProperties) == 0 && book_.label_format() > kDatedLabels)) {
+    if (head.progress.abilities == 0) return abort(fmt::format("{} {}", book_.peer(), kTooOld));
+    if (stats_.problem.ends_with(kTooOld)) stats_.problem.clear();
+    if ((head.progress.abilities & kReadsProperties) == 0 && book_.label_format() > kDatedLabels) {
       return abort(fmt::format(
           "{} has gone back to a release that cannot read this session's batches, and must upgrade", book_.peer()));
     }
@@ -143,11 +144,9 @@ void Sender::take_as_settled(const LargestBatch& largest) {
 }
 
 void Sender::ask_head(std::function<void(const HeadAnswer&)> answered) {
-  link_->departed = marks_to_ask_for();
   const HeadQuestion question{.names_kept_for = context_.options.names_kept_for(),
                               .era = context_.options.era,
                               .receivers_era = book_.firm().era,
-                              .departed = link_->departed,
                               .drop_list_version = book_.drop_list().version()};
   link_->channel.ask(encode(question), kMostHeadAnswerBytes, [this, answered = std::move(answered)](ByteView answer) {
     if (is_in(Phase::kAborted)) return;
@@ -210,9 +209,6 @@ void Sender::poll() {
 
 void Sender::offer(const Progress& progress) {
   Progress& newest = link_->progress;
-  if (const CarriedMark& carried = progress.carried;
-      link_->departed.contains(carried.channel) && std::exchange(link_->checked.carried, carried) != carried)
-    context_.on_carried_mark({book_.peer(), carried.channel}, carried.mark);
   receivers_label_format_ = progress.label_format.value_or(receivers_label_format_);
   if (progress.seq > newest.seq || progress.mark.seq > newest.mark.seq || !link_->writer) {
     link_->poll_interval = kFirstPollInterval;
@@ -407,7 +403,6 @@ void Sender::tell_position() {
     position.unsigned_collected[book_.channel()] = book_.collected();
   tell_of_last_end(position);
   if (!book_.drop_list().has_lapsed(forgotten())) position.drop_list = book_.drop_list();
-  if (has_old_receiver()) position.lists = lists_for_old_peer(*context_.books, book_);
   tell(position, position.forks.steps);
 }
 
@@ -569,7 +564,6 @@ void Sender::tick() {
     link_->fetcher->advance();
     link_->fetcher->recall();
   }
-  if (!link_->polling && link_->departed != marks_to_ask_for()) poll();
   const bool awaits_collection =
       link_->writer ? book_.collected() < book_.receipted() || link_->progress.withholds_receipts() : forked();
   if (!awaits_collection || link_->polling || context_.runtime.now() < link_->next_poll) return;

@@ -98,8 +98,6 @@ class Sender : public protocol::StreamSource {
   void confirm(Reply<void> reply);
   /// As `Custody::final_statement`.
   [[nodiscard]] Outcome<std::string> final_statement() const;
-  /// For a channel that has left the map, from the status of one that has not.
-  void take_carried_mark(const Mark& mark);
   void tick();
 
  private:
@@ -127,9 +125,6 @@ class Sender : public protocol::StreamSource {
   [[nodiscard]] bool is_streaming() const { return is_in(Phase::kStreaming); }
   /// No receiver has a later batch of this book. It may have this one though no receipt has come.
   [[nodiscard]] uint64_t last_offered() const { return std::max(offered_, book_.receipted()); }
-  /// Of release 0.4.1, by the head that it gave.
-  [[nodiscard]] bool has_old_receiver() const { return !link_->head.progress.label_format; }
-  [[nodiscard]] ByChannel marks_to_ask_for() const;
   void abort(const std::string& cause);
   void ask_head(std::function<void(const HeadAnswer&)> answered);
   void poll();
@@ -354,8 +349,6 @@ class Sender : public protocol::StreamSource {
     std::optional<Resolution> resolution;
     std::optional<StreamWriter> writer;
     std::optional<Fetcher> fetcher;
-    /// As last asked.
-    ByChannel departed;
     bool polling = false;
     bool poll_is_overdue = false;
     Instant next_poll;

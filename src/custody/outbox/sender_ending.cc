@@ -3,7 +3,6 @@
 
 #include "custody/outbox/sender.h"
 #include "custody/recovery/ending.h"
-#include "custody/recovery/old_peers.h"
 
 namespace relaymesh::custody {
 
@@ -23,18 +22,6 @@ void Sender::tell_of_last_end(Position& position) const {
   if (book_.last_end() == OutboxBook::LastEnd{}) return;
   const uint64_t at_end = std::min(book_.last_end().sent, last_offered());
   position.perhaps_collected = at_end > book_.collected() ? at_end : 0;
-  // Release 0.4.1 holds only what it is told was collected. Its present run knows what that run's bank has collected.
-  if (const uint64_t held = std::min(at_end, offered_to_others_); has_old_receiver() && held > book_.collected())
-    position.unsigned_collected[book_.channel()] = held;
-}
-
-ByChannel Sender::marks_to_ask_for() const {
-  return is_streaming() && has_old_receiver() ? departed_channels(context_, book_) : ByChannel();
-}
-
-void Sender::take_carried_mark(const Mark& mark) {
-  if (map_status_ != MapStatus::kRemoved || link_ || book_.forked() || mark.seq != book_.receipted()) return;
-  if (mark.seq > book_.collected()) take_mark(mark);
 }
 
 Outcome<std::string> Sender::final_statement() const {
