@@ -975,6 +975,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`send --all` left out a peer, at a member that had missed a map](bugs/old-map-hides-an-outbound-peer.md)
 - [`send --all` sent a file again before a restored gateway had heard its peer](bugs/send-all-outruns-the-peers-word.md)
 - [`send --all`, run again, sent the file that a fork had dropped](bugs/send-all-again-sends-a-dropped-file.md)
+- [A file that was dropped under 0.6.0 was sent after a lost disk](bugs/old-drop-is-unlisted.md)
 - [`send --property` exited with 0 though a proxy had dropped the property](bugs/another-property-hides-a-dropped-one.md)
 - [`send --to` refused a token for just those peers](bugs/send-to-refuses-a-limited-token.md)
 - [`send --wait 0` failed for a stored batch of a session that had left the map](bugs/send-with-no-wait-misses-a-removed-sessions-receipt.md)

@@ -14,6 +14,26 @@ uint64_t drop_fingerprint(std::string_view id, const crypto::Digest& sha256) {
 
 }  // namespace
 
+DropList DropList::first(const std::vector<BatchInfo>& dropped, uint64_t until) {
+  DropList list;
+  list.version_ = 1;
+  list.until_ = until;
+  for (const BatchInfo& batch : dropped) list.add(batch);
+  return list;
+}
+
+void DropList::add(const BatchInfo& batch) {
+  if (!has_overflowed_) fingerprints_.insert(drop_fingerprint(batch.id, batch.sha256));
+  has_overflowed_ |= fingerprints_.size() > kMostBatches;
+  if (has_overflowed_) fingerprints_.clear();
+}
+
+DropList DropList::unless_lapsed(uint64_t forgotten) const {
+  DropList list = has_lapsed(forgotten) ? DropList() : *this;
+  list.version_ = version_;
+  return list;
+}
+
 std::vector<std::string> DropList::prefixes_of(std::string_view id, uint64_t forgotten) const {
   if (has_overflowed_ && !has_lapsed(forgotten)) return {""};
   const uint64_t first = drop_fingerprint(id, {});
@@ -24,16 +44,13 @@ std::vector<std::string> DropList::prefixes_of(std::string_view id, uint64_t for
 }
 
 DropList DropList::with(const Fork& fork, const std::set<std::string>& resend, uint64_t forgotten) const {
-  DropList next = has_lapsed(forgotten) ? DropList() : *this;
-  next.version_ = version_;
+  DropList next = unless_lapsed(forgotten);
   for (const Doubt& doubt : fork.in_doubt) {
     if ((doubt.can_resend || doubt.batch.details.stop_terms()) && resend.contains(doubt.batch.id)) continue;
     next.version_ = std::min(version_ + 1, kMaxSeq);
     next.until_ = std::max({next.until_, fork.in_doubt.back().batch.seq, fork.receiver_seq});
-    if (!next.has_overflowed_) next.fingerprints_.insert(drop_fingerprint(doubt.batch.id, doubt.batch.sha256));
-    next.has_overflowed_ |= next.fingerprints_.size() > kMostBatches;
+    next.add(doubt.batch);
   }
-  if (next.has_overflowed_) next.fingerprints_.clear();
   return next;
 }
 

@@ -14,7 +14,10 @@ class DropList {
   /// So many fit in one question. A list that would be longer matches every batch.
   static constexpr size_t kMostBatches = 2048;
 
-  /// Zero if nothing was ever dropped.
+  /// The first version, for resolutions that made none: those of 0.6.0 or earlier, and those that dropped nothing.
+  static DropList first(const std::vector<BatchInfo>& dropped, uint64_t until);
+
+  /// While it is zero, it says nothing of any resolution.
   [[nodiscard]] uint64_t version() const { return version_; }
   /// Whether a name later than the last drop has been forgotten. No gateway then has to know the dropped ids.
   [[nodiscard]] bool has_lapsed(uint64_t forgotten) const { return forgotten > until_; }
@@ -24,10 +27,15 @@ class DropList {
   /// The next version: with the batches of the fork that `resend` leaves out, and without what has lapsed.
   [[nodiscard]] DropList with(const Fork& fork, const std::set<std::string>& resend, uint64_t forgotten) const;
 
+  /// The same version, which is empty if it has lapsed.
+  [[nodiscard]] DropList unless_lapsed(uint64_t forgotten) const;
+
   void write(Writer& out) const;
   static DropList read(Reader& in);
 
  private:
+  void add(const BatchInfo& batch);
+
   uint64_t version_ = 0;
   uint64_t until_ = 0;
   bool has_overflowed_ = false;

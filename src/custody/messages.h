@@ -130,7 +130,7 @@ struct Position {
   std::optional<uint64_t> perhaps_collected;
   /// The last that the sender has synced.
   CollectorTurn turn;
-  /// Until it has lapsed.
+  /// Empty once it has lapsed.
   DropList drop_list;
   /// Only if some batch could be stopped, and never up to release 0.7.0. Echoes bring the later ones.
   std::optional<Agreement> agreement;

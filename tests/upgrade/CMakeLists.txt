@@ -30,5 +30,8 @@ set_tests_properties(upgrade_leases PROPERTIES ENVIRONMENT "${environment}" SKIP
 add_test(NAME upgrade_properties COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/properties_test.py)
 set_tests_properties(upgrade_properties PROPERTIES ENVIRONMENT "${environment}" SKIP_RETURN_CODE 77 PROCESSORS 2 TIMEOUT 900)
 
+add_test(NAME upgrade_drops COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/drops_test.py)
+set_tests_properties(upgrade_drops PROPERTIES ENVIRONMENT "${environment}" SKIP_RETURN_CODE 77 PROCESSORS 2 TIMEOUT 900)
+
 add_test(NAME upgrade_instant COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/instant_test.py)
 set_tests_properties(upgrade_instant PROPERTIES ENVIRONMENT "${environment}" SKIP_RETURN_CODE 77 PROCESSORS 2 TIMEOUT 900)

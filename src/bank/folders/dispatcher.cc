@@ -230,10 +230,9 @@ Dispatcher::Verdict Dispatcher::judge(const Parcel& parcel, const Page& page, co
         "the peer has it listed as dropped by `relaymesh fork resolve`, and this copy may be from a backup");
   if (page.perhaps_dropped.contains("") && !has_bytes_of(parcel, twin)) {
     return in_doubt(
-        "the gateway has lost its list of what `relaymesh fork resolve` dropped, which was too long for the peer to "
-        "keep");
+        "the gateway has lost its list of what `relaymesh fork resolve` dropped, and the peer has no whole copy");
   }
-  // A peer of 0.6.0 or earlier keeps no such list.
+  // The peer's copy may begin after a resolution under 0.6.0 or earlier.
   const bool may_be_restored = parcel.is_found || parcel.separator == kNoIdYet;
   if (page.has_unlisted_drops && may_be_restored && !is_put_back(parcel) && !has_bytes_of(parcel, twin) &&
       std::cmp_less(parcel.content.stamp.written_ns, forks_heard_ns_)) {

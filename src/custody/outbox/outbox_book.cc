@@ -60,6 +60,19 @@ void OutboxBook::note_dropped(const DroppedBatch& dropped, uint64_t until) {
   same != end ? void(same->second = dropped) : void(dropped_.emplace(dropped.batch.id, dropped));
 }
 
+bool OutboxBook::has_unknown_drops(uint64_t forgotten) const {
+  // The records of 0.4.1 count as unlisted through `dropped_until_`, though they lack only files' names.
+  return drop_list().version() == 0 && unlisted_drops_through_ > std::max(forgotten, dropped_until_);
+}
+
+void OutboxBook::list_earlier_drops(uint64_t forgotten) {
+  if (drop_list().version() > 0 || forks().resolved_at == 0 || has_unknown_drops(forgotten)) return;
+  std::vector<BatchInfo> batches;
+  batches.reserve(dropped_.size());
+  for (const auto& [id, dropped] : dropped_) batches.push_back(dropped.batch);
+  set_drop_list(DropList::first(batches, dropped_until_));
+}
+
 void OutboxBook::note_unlisted_drops(uint64_t through) {
   if (through <= unlisted_drops_through_) return;
   unlisted_drops_through_ = through;

@@ -57,6 +57,10 @@ class OutboxBook final : public Book {
   /// became of any batch of that time.
   void note_dropped(const DroppedBatch& dropped, uint64_t until);
   void note_unlisted_drops(uint64_t through);
+  /// Whether a resolution may have dropped batches whose ids still count, and of which no record or list is here.
+  [[nodiscard]] bool has_unknown_drops(uint64_t forgotten) const;
+  /// Makes the first drop list from its own records, once there has been a resolution and they are whole.
+  void list_earlier_drops(uint64_t forgotten);
 
   void copy_marks(const Book& from) override;
   void replace(History history) override;

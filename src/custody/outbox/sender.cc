@@ -402,7 +402,8 @@ void Sender::tell_position() {
   if (is_of_this_chain && position.collected < book_.collected())
     position.unsigned_collected[book_.channel()] = book_.collected();
   tell_of_last_end(position);
-  if (!book_.drop_list().has_lapsed(forgotten())) position.drop_list = book_.drop_list();
+  book_.list_earlier_drops(forgotten());
+  position.drop_list = book_.drop_list().unless_lapsed(forgotten());
   tell(position, position.forks.steps);
 }
 

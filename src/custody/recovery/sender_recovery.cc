@@ -366,6 +366,7 @@ std::optional<Fork> Sender::fork(uint64_t after, size_t most) const {
 
 std::vector<std::string> Sender::perhaps_dropped(std::string_view id) const {
   if (book_.unlisted_drops_through() <= forgotten()) return {};
+  if (book_.has_unknown_drops(forgotten())) return {""};
   return book_.drop_list().prefixes_of(id, forgotten());
 }
 
