@@ -4,6 +4,7 @@ import json
 import shutil
 import subprocess
 import unittest
+from itertools import count
 from pathlib import Path
 
 from banks import Bank, TwoBanks
@@ -42,6 +43,11 @@ class PropertiesTest(TwoBanks):
                           "--operator-key", self.lab.dir / "operator.pub")
         return "accepted_at" in json.loads(receipt.read_text())
 
+    def await_dates(self) -> None:
+        """0.6.0 dates no batch until it has heard every member. A chain that has a date never stops."""
+        tries = count()
+        eventually(lambda: self.is_dated(f"first-{next(tries)}"), "a batch was dated")
+
     def takes_properties(self, batch_id: str) -> bool:
         """It waits for a receipt or a refusal. A gateway of 0.6.0 refuses the parameter."""
         def is_decided() -> bool:
@@ -78,11 +84,11 @@ class PropertiesTest(TwoBanks):
 
     def test_batches_are_dated_at_every_stage_and_the_old_release_verifies_them(self) -> None:
         self.start_released()
+        self.await_dates()
         self.upgrade("bank-a")
         self.assertTrue(self.is_dated("early"))
         self.assertEqual(self.a.put("x", b"1", "-H", "Batch-Properties: a=b").outcome, "400 bad_request")
         self.upgrade("bank-b")
-        eventually(lambda: self.b.read(2, wait=0).status == 204, "the gateways had compared chains")
         self.assertTrue(self.is_dated("late"))
         bundle = self.files / "bundle"
         self.a.command("bundle", "export", "--id", "late", "--output", bundle)
@@ -103,6 +109,7 @@ class PropertiesTest(TwoBanks):
 
     def test_groups_take_properties_only_once_their_last_member_is_upgraded(self) -> None:
         self.start_released(members=3)
+        self.await_dates()
         members = [f"bank-{bank}.{number}" for bank in "ab" for number in (1, 2, 3)]
         for member in members:
             self.assertTrue(self.is_dated(f"before-{member}"))
