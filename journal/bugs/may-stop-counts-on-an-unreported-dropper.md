@@ -11,3 +11,4 @@
 **Left.** Gateways of 0.7.0 and earlier take no orders, so their sessions are judged as before. "Not known" would have stopped the upgrade of every relay until the last bank had upgraded.
 
 **Tests.** `test_no_yes_counts_on_a_relay_that_drops_everything_in_an_idle_mesh`, and `tests/mesh/random_stops.py`.
+On 400 random maps, 326 stops were allowed and brought no refusal. Of the rest, 66 got a no, and 8 were refused with or without the stop. Without the fixes, 6 of 60 of the tighter maps got a false yes, one of them with z = 0.
