@@ -144,10 +144,17 @@ std::optional<Plan> short_stripes(const PricedGraph& graph, const Session& sessi
                           .hop_cost = graph.cost_of(brevity.link_price_per_gb * kFrameWorthBytes / brevity.frame_bytes),
                           .spares_draining = true};
   const SessionGraph allowed(graph, session.policy);
-  RouteFlow flow(*allowed, session.from, session.to, limits);
+  const auto cheapest_in = [&](const PricedGraph& priced) {
+    RouteFlow flow(priced, session.from, session.to, limits);
+    return flow.grow_to(routes) ? flow.stripes() : std::vector<Stripe>();
+  };
+  std::vector<Stripe> stripes = cheapest_in(*allowed);
+  for (double worth = kLeastWorthOfTime; !is_in_time(graph.network(), session, stripes); worth *= 4) {
+    if (worth > kMostWorthOfTime) return std::nullopt;
+    stripes = cheapest_in(with_price_of_time(*allowed, worth * price_of_time(graph, session)));
+  }
   StripeSearch checked(graph, session, limits);
-  if (flow.grow_to(routes) && is_in_time(graph.network(), session, flow.stripes()))
-    checked.offer(brevity.source_symbols, flow.stripes(), flow.cost());
+  if (!stripes.empty()) checked.offer(brevity.source_symbols, std::move(stripes), 0);
   return std::move(checked.best());
 }
 

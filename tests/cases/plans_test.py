@@ -4,7 +4,6 @@ import json
 from typing import Any
 
 from fixture import MeshTest, Workload, relaymesh
-from known_bug import known_bug
 from plain_mesh import INSTANT, star, write_network, write_table
 
 
@@ -30,7 +29,6 @@ class PlansTest(MeshTest):
         self.assertLessEqual(plan_of(folder)["fullest_links"][0]["share"], 1.01,
                              "a link is planned beyond its capacity")
 
-    @known_bug("the instant channel has lost its protection")
     def test_an_instant_channel_takes_the_routes_that_are_in_time(self) -> None:
         """Three relays are within `max_ms`, which is enough for z+1, and a fourth is slow and cheaper."""
         network = without_links(star(relays=4))
