@@ -262,6 +262,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`may-stop` still said yes beside a dead relay, on some maps](bugs/may-stop-still-says-yes-beside-a-dead-relay.md)
 - [`may-stop` counted on a relay that dropped everything](bugs/may-stop-counts-on-an-unreported-dropper.md)
 - [`max_ms` took an instant channel's extra protection](bugs/max-ms-thins-an-instant-channel.md)
+- [A link of over 1 s each way never connected](bugs/slow-link-never-connects.md)
 - [The coordinator of a big map went on computing after SIGTERM](bugs/coordinator-outlasts-sigterm.md)
 - [`send --all` of a large file never ends when it is run again (open)](bugs/send-all-of-a-large-file-never-ends.md)
 - [`trace` says that a refused upload ended early (open)](bugs/trace-says-a-refused-upload-ended-early.md)

@@ -143,12 +143,20 @@ bool Dialler::is_turn_of_home() const {
   return answered_at_home_.value_or(true) != tries_the_other;
 }
 
-/// While it tries the less likely source, a repair may go unseen.
-Duration Dialler::time_to_knock() const {
+Duration Dialler::round_trip_on_the_map() const {
   const network::Network& network = commons_.map().network;
   const auto link = network.link_between(commons_.self(), neighbour_);
-  if (!link || !commons_.home || is_turn_of_home() == answered_at_home_.value_or(true)) return kStepLimit;
-  return std::min(kStepLimit, kStepLimit / 2 + from_seconds(2e-3 * network.link(*link).latency_ms));
+  return link ? from_seconds(2e-3 * network.link(*link).latency_ms) : Duration{};
+}
+
+Duration Dialler::time_for_a_step() const { return std::max(kStepLimit, kStepLimit / 2 + round_trip_on_the_map()); }
+
+/// While it tries the less likely source, a repair may go unseen.
+Duration Dialler::time_to_knock() const {
+  if (!commons_.map().network.link_between(commons_.self(), neighbour_) || !commons_.home ||
+      is_turn_of_home() == answered_at_home_.value_or(true))
+    return time_for_a_step();
+  return kStepLimit / 2 + round_trip_on_the_map();
 }
 
 bool Dialler::is_at_home(const UdpSocket& socket) const {
@@ -194,7 +202,7 @@ void Dialler::send_hello(const Handshake& hello, const crypto::Ephemeral& epheme
   home_when_answered_ = commons_.home;
   attempt_->said = hello;
   attempt_->ephemeral = ephemeral;
-  attempt_->gives_up = commons_.loop.now() + delay + kStepLimit;
+  attempt_->gives_up = commons_.loop.now() + delay + time_for_a_step();
   timer_.set_after(delay);
 }
 

@@ -73,6 +73,8 @@ class Dialler {
 
  private:
   [[nodiscard]] bool is_turn_of_home() const;
+  [[nodiscard]] Duration round_trip_on_the_map() const;
+  [[nodiscard]] Duration time_for_a_step() const;
   [[nodiscard]] Duration time_to_knock() const;
   [[nodiscard]] bool is_at_home(const UdpSocket& socket) const;
   void on_timer();

@@ -2,11 +2,9 @@
 
 from channel import Channel
 from fixture import MeshTest, parallel_paths
-from known_bug import known_bug
 
 
 class SlowLinksTest(MeshTest):
-    @known_bug("lacks some links")
     def test_links_of_over_a_second_connect(self) -> None:
         """They take 1.1 s each way, in the map and on the wire. The lab starts only once they are up."""
         to_b = Channel(self.start(parallel_paths(3, latency_ms=1100)).gateway("a"), "b")

@@ -9,10 +9,11 @@ namespace relaymesh::io {
 /// The smoothed round trip and its variation, as in RFC 6298.
 class RoundTrip {
  public:
-  explicit RoundTrip(Duration guess) : smoothed_(guess), variation_(guess / 4), least_(guess) {}
+  explicit RoundTrip(Duration guess)
+      : smoothed_(guess), variation_(guess / 4), least_(guess), longest_(std::max(kLongest, 2 * guess)) {}
 
   void add(Duration sample, Instant now) {
-    sample = std::clamp<Duration>(sample, 10us, kLongest);
+    sample = std::clamp<Duration>(sample, 10us, longest_);
     if (!measured()) {
       smoothed_ = least_ = sample;
       variation_ = sample / 16;
@@ -40,6 +41,7 @@ class RoundTrip {
   Duration smoothed_;
   Duration variation_;
   Duration least_;
+  Duration longest_;
   Instant measured_at_ = Instant::min();
 };
 
