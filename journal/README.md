@@ -265,7 +265,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A link of over 1 s each way never connected](bugs/slow-link-never-connects.md)
 - [The coordinator of a big map went on computing after SIGTERM](bugs/coordinator-outlasts-sigterm.md)
 - [`send --all` of a large file never ends when it is run again (open)](bugs/send-all-of-a-large-file-never-ends.md)
-- [`trace` says that a refused upload ended early (open)](bugs/trace-says-a-refused-upload-ended-early.md)
+- [`trace` said that a refused upload ended early](bugs/trace-says-a-refused-upload-ended-early.md)
 
 ## Fixed bugs
 

@@ -36,6 +36,8 @@ class Upload {
   virtual void end(const std::optional<ShortSums>& sums) = 0;
   /// As `Submission::sha256`, for a client that tells it only after the bytes.
   virtual void declare_sha256(const crypto::Digest& sha256) = 0;
+  /// Why it will not be submitted, for `trace` to say.
+  virtual void note_refusal(std::string reason) = 0;
 };
 
 /// A stored batch on its way out. It stays readable even if it expires meanwhile.

@@ -1,12 +1,10 @@
 """`trace` tells the staff why a batch was not accepted, or not delivered."""
 
 from channel import expiring_in, insist
-from known_bug import known_bug
 from plain_mesh import STOPPABLE, CaseTest
 
 
 class TracesTest(CaseTest):
-    @known_bug("the refusal is blamed on the client")
     def test_trace_does_not_say_that_a_refused_upload_ended_early(self) -> None:
         mesh = self.mesh().start()
         a, to_b = mesh["a"], mesh["a"].channel("b")

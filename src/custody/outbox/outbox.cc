@@ -72,6 +72,9 @@ class Outbox::Incoming : public Upload {
   }
 
   void declare_sha256(const crypto::Digest& sha256) override { submission.sha256 = sha256; }
+  void note_refusal(std::string reason) override {
+    if (!failure.empty()) failure = std::move(reason);
+  }
 
   void write(Buffer bytes, Reply<void> ready) override {
     const Outcome<void> fits = make_room(std::max(intake.bytes() + bytes.size(), submission.bytes.value_or(0)));

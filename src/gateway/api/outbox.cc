@@ -15,10 +15,13 @@ namespace json = boost::json;
 constexpr size_t kMaxLookups = 2000;
 using protocol::Intake;
 
-bool refuse_if_unsendable(const Call& call, const ChannelId& to, std::string_view id, Intake intake) {
+bool refuse_if_unsendable(const Call& call, const ChannelId& to, std::string_view id, Intake intake,
+                          custody::Upload& upload) {
   const std::optional<Rejection> obstacle = find_obstacle(call, to, id, intake);
-  if (obstacle) call.refuse(*obstacle);
-  return obstacle.has_value();
+  if (!obstacle) return false;
+  upload.note_refusal(obstacle->message);
+  call.refuse(*obstacle);
+  return true;
 }
 
 void refuse_batch(const Call& call, const ChannelId& to, std::string_view id, const custody::Refusal& refusal) {
@@ -67,7 +70,7 @@ struct PendingUpload : Transfer {
 
 void submit(const Call& call, const ChannelId& to, const std::string& id, std::unique_ptr<custody::Upload> upload,
             Intake intake, Duration wait) {
-  if (refuse_if_unsendable(call, to, id, intake)) return;
+  if (refuse_if_unsendable(call, to, id, intake, *upload)) return;
   if (!call.gateway().custody(to).knows(to, id)) call.gateway().note_spool(to, false);
   call.gateway().custody(to).submit(std::move(upload), call.while_here(wait),
                                     std::bind_front(answer_with_verdict, call, to, id));
@@ -180,7 +183,10 @@ void put_batch(const Call& call, const ChannelId& to, const std::string& id) {
   // The outbox's refusals come first, but no collected copy must give way to a batch that cannot be sent.
   auto upload = begin_upload(call, to, std::move(*submission), !obstacle);
   if (!upload) return refuse_batch(call, to, id, upload.error());
-  if (obstacle) return call.refuse(*obstacle);
+  if (obstacle) {
+    (*upload)->note_refusal(obstacle->message);
+    return call.refuse(*obstacle);
+  }
   if (call.request().content_length && !call.request().headers.find("Content-Length")) {
     return call.refuse_as_invalid("no batch came with this request: give a Content-Length, even of 0, or send chunks");
   }
@@ -193,7 +199,7 @@ void put_batch(const Call& call, const ChannelId& to, const std::string& id) {
   const auto stated = std::make_shared<StatedDigests>(std::move(*digests));
   const auto read_body = [=, weak = std::weak_ptr(arrival)](Intake found, Duration /*wait_left*/) {
     const std::shared_ptr<PendingUpload> held = weak.lock();
-    if (held == nullptr || refuse_if_unsendable(call, to, id, found)) return;
+    if (held == nullptr || refuse_if_unsendable(call, to, id, found, *held->upload)) return;
     // A batch with no room is refused before its client is asked for the body.
     held->upload->write({}, [=, &begun = *held](const custody::Outcome<void>& has_room) {
       if (!has_room) return on_end(has_room);

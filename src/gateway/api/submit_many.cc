@@ -206,6 +206,7 @@ class Arrivals : public Transfer, public std::enable_shared_from_this<Arrivals> 
       std::optional<Rejection> obstacle = find_obstacle(call_, to_, submission.id, intake);
       if (obstacle) submission.bytes.reset();
       auto upload = custody().begin_upload(to_, std::move(submission));
+      if (upload && obstacle) (*upload)->note_refusal(obstacle->message);
       if (!upload || obstacle) {
         upload ? void(report_->rejected = std::move(obstacle)) : void(refusal_ = upload.error());
         return done(false);
@@ -233,6 +234,7 @@ class Arrivals : public Transfer, public std::enable_shared_from_this<Arrivals> 
     call_.api().transfers.remove(*this);
     for (size_t place = 0; place < whole_uploads_; ++place) {
       if (std::optional<Rejection> obstacle = find_obstacle(call_, to_, report_->ids[place], intake)) {
+        for (const auto& upload : std::span(uploads_).subspan(place)) upload->note_refusal(obstacle->message);
         report_->rejected = std::move(obstacle);
         whole_uploads_ = place;
         refusal_.reset();
