@@ -263,6 +263,8 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`may-stop` counted on a relay that dropped everything](bugs/may-stop-counts-on-an-unreported-dropper.md)
 - [`max_ms` took an instant channel's extra protection](bugs/max-ms-thins-an-instant-channel.md)
 - [A link of over 1 s each way never connected](bugs/slow-link-never-connects.md)
+- [A standby session missed forgers on its spare routes](bugs/standby-misses-forgers-on-its-spare-routes.md)
+- [A standby session paid for its full plan long after a restart](bugs/standby-bill-stays-high.md)
 - [The coordinator of a big map went on computing after SIGTERM](bugs/coordinator-outlasts-sigterm.md)
 - [`send --all` of a large file never ends when it is run again (open)](bugs/send-all-of-a-large-file-never-ends.md)
 - [`trace` said that a refused upload ended early](bugs/trace-says-a-refused-upload-ended-early.md)

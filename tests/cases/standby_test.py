@@ -5,7 +5,6 @@ import time
 
 from channel import Channel
 from fixture import MeshTest, parallel_paths
-from known_bug import known_bug
 from waiting import awaited, within
 
 BATCH_BYTES = 220_000
@@ -30,7 +29,6 @@ class StandbyTest(MeshTest):
             time.sleep(0.1)
         return (dollars() - before) / (10 * BATCH_BYTES / 1e9) / (2 * 0.0101)
 
-    @known_bug("it goes on accepting")
     def test_a_standby_session_is_refused_once_its_spare_routes_forge(self) -> None:
         """It has one sound relay left, with z = 1. Any delay on its route has the others tested, hence the rounds."""
         def is_refused() -> bool:
@@ -43,7 +41,6 @@ class StandbyTest(MeshTest):
             self.assertTrue(within(15, is_refused, 0.25), "it goes on accepting")
             self.doCleanups()
 
-    @known_bug("the bill is still high")
     def test_the_bill_of_a_standby_session_settles_soon_after_each_restart_of_its_relay(self) -> None:
         """Promise 5 allows 5 s. This allows 15."""
         self.start_on_standby()

@@ -30,7 +30,8 @@ struct Outbound {
   CutAssessment standing;
   Lease lease;
   ControlRoutes routes;
-  BackOff full_surplus{10s, 10min};  ///< Keeps a standby session on its full plan after any trouble.
+  /// Keeps a standby session on its full plan after any trouble, but not for the 5 s in which its bill must settle.
+  BackOff full_surplus{4s, 4s};
   TopUpGuard topped_up;
   TopUpCost top_up_cost;
   SessionReport totals;

@@ -114,7 +114,8 @@ void RouteCheck::begin_round() {
   Round& round = *(newest_ = std::make_shared<Round>(Round{now, session_.routes.usual()}));
   round.meets_failures = failures_ > 0 || book.falls_short();
   if (round.meets_failures) session_.lease.on_trouble(now);
-  round.probes = session_.lease.is_troubled() && (was_prompt_ || !may_be_overloaded);
+  const bool has_unused_routes = is_renewing_ && session_.stands_by();
+  round.probes = (session_.lease.is_troubled() || has_unused_routes) && (was_prompt_ || !may_be_overloaded);
   launch_disjoint(round.first_choice);
   if (round.first_choice.size() <= terms().z && !book.usable().empty()) {
     round.first_choice.clear();

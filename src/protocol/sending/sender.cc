@@ -473,6 +473,8 @@ void Sender::on_presence() {
 }
 
 void Sender::on_answered_by_enough_routes(Instant sent) {
+  // No symbol crosses its other routes, so only probes show that they would carry one.
+  if (session_.stands_by()) return;
   const bool had_lapsed = context_.now() >= session_.lease.until();
   session_.lease.on_traffic(sent, context_.now());
   if (had_lapsed) route_check_.on_passed();
