@@ -16,4 +16,4 @@
 
 **Changed test.** In `RestartsGiveAnotherCollectorADoubtAndTheLastNone`, the last collector now gives a stamp. With none, the test asserted this bug.
 
-**Missed at first,** and found by a second tester (a model). A client that retries takes its lease before the sender is heard, so it was told only of what the old disk had, and it kept that lease. Such a lease now ends if the sender shows later batches: `RestoredStore.EndsALeaseThatWasTakenWithNoPositionOnceTheSenderShowsLaterBatches`.
+**Missed at first,** and found by a second tester (a model). A client that retries takes its lease before the sender is heard, so it was told only of what the old disk had, and it kept that lease. Ending such a lease later was not enough, so [it is no longer granted](blind-lease-doubles-payments.md).

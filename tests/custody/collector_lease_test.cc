@@ -61,7 +61,7 @@ TEST_F(CollectorLeases, ResumingOnAnOldDiskKeepsThePresumptionForTheRefill) {
   const auto backup = beta.disk.snapshot();
   put_all({"e"});
   restart(beta, backup);
-  take("first");
+  resume("first");
   connect();
   time.run_for(kTerm);
   EXPECT_EQ(take("second").others.through, 5);
@@ -124,7 +124,7 @@ TEST_F(CollectorLeases, ClaimAndItsStampOutlastARestart) {
   EXPECT_TRUE(renew({1, "first"}, {3, 77}).value());
   EXPECT_TRUE(renew({1, "first"}, {2, 55}).value());
   restart(beta);
-  EXPECT_EQ(take("first").claimed, (custody::Reach{3, 77}));
+  EXPECT_EQ(resume("first").claimed, (custody::Reach{3, 77}));
 }
 
 TEST_F(CollectorLeases, OthersStampChangesOnlyWhenAnotherMayHaveHandedOverAgain) {

@@ -24,6 +24,11 @@ class CollectorLeases : public ::testing::Test, public TwoBanks {
   LeaseGrant take(const std::string& collector, uint64_t after = 0) {
     return std::get<LeaseGrant>(ask(collector, after).value());
   }
+  /// As a collector with a position of its own does.
+  LeaseGrant resume(const std::string& collector) {
+    const custody::LeaseRequest request{.collector = collector, .term = kTerm, .through = 0, .stamp = 1};
+    return std::get<LeaseGrant>(await<Taken>([&](auto reply) { lease().take(request, reply); }).value());
+  }
   bool must_wait(const std::string& collector, uint64_t after = 0) {
     return std::holds_alternative<LeaseStatus>(ask(collector, after).value());
   }

@@ -23,7 +23,7 @@ class RestoredStore : public CollectorLeases {
     connect();
   }
   bool is_held(const std::string& collector) {
-    const auto claimed = renew({take(collector).number, collector}, {4});
+    const auto claimed = renew({resume(collector).number, collector}, {4});
     return !claimed && claimed.error().code == custody::Refusal::Code::kCatchingUp;
   }
 };
@@ -52,18 +52,53 @@ TEST_F(RestoredStore, GivesItsLastCollectorNoDoubtAndHoldsItOnlyUntilTheSenderIs
 TEST_F(RestoredStore, TellsItsLastCollectorWhatItMayHaveHadIfThatHasLostItsPosition) {
   hand_over("only", 1);
   restore_after_a_later_batch_is_handed_over_by("only");
-  EXPECT_EQ(take("only").lost_through, 4);
+  EXPECT_THAT(ask("only"), IsRefused(custody::Refusal::Code::kCatchingUp));
+  restart(beta);
+  EXPECT_THAT(ask("only"), IsRefused(custody::Refusal::Code::kCatchingUp));
   let_the_sender_return();
   EXPECT_EQ(take("only").lost_through, 5);
 }
 
-TEST_F(RestoredStore, EndsALeaseThatWasTakenWithNoPositionOnceTheSenderShowsLaterBatches) {
+TEST_F(RestoredStore, TellsACollectorWithNoPositionThatTheStaffLetGoOnOfAllThatItHas) {
   hand_over("only", 1);
   restore_after_a_later_batch_is_handed_over_by("only");
-  const LeaseId early{take("only").number, "only"};
-  let_the_sender_return();
-  EXPECT_FALSE(renew(early, {5}).value());
-  EXPECT_EQ(take("only").lost_through, 5);
+  ASSERT_TRUE(lease().waive_sender());
+  EXPECT_EQ(take("only").lost_through, 4);
+}
+
+TEST_F(RestoredStore, TellsAStandbyOfBatchesThatComeBackOnlyAfterAFork) {
+  alpha.options.retention = alpha.options.name_retention = 1s;
+  restart(alpha);
+  connect();
+  const LeaseId primary{take("primary").number, "primary"};
+  ASSERT_TRUE(claim(primary, 4));
+  const auto backup = back_up();
+  put_all({"e", "f", "g"});
+  ASSERT_TRUE(claim(primary, 7));
+  ASSERT_TRUE(collect(5));
+  time.run_for(5s);
+  go_back_to(backup);
+  time.run_for(kTerm);
+  ASSERT_EQ(beta->inbox_stats(kAlpha).awaited_seq, 4);
+  EXPECT_EQ(resume("standby").others.through, 7);
+}
+
+TEST_F(RestoredStore, TellsAStandbyOfABatchThatItHasYetToGetBackAndWhoseReceiptWasLost) {
+  const LeaseId primary{take("primary").number, "primary"};
+  ASSERT_TRUE(claim(primary, 4));
+  const auto backup = back_up();
+  const Bytes large = content("e", 8 << 20);
+  start_put({.id = "e", .bytes = large.size()}, large, 0s, [](const Answer&) {});
+  time.run_until([&] { return beta->inbox_stats(kAlpha).last_seq == 5; }, 1min);
+  kill(alpha);
+  ASSERT_TRUE(claim(primary, 5));
+  restart(beta, backup);
+  time.run_for(kTerm);
+  ASSERT_TRUE(start(alpha));
+  connect(0s);
+  time.run_until([&] { return beta->collection(kAlpha).has_value(); }, 1min);
+  ASSERT_EQ(beta->inbox_stats(kAlpha).last_seq, 4);
+  EXPECT_EQ(resume("standby").others.through, 5);
 }
 
 TEST_F(RestoredStore, TellsTheHolderOfAnOpenLeaseWhatItMayHaveHadIfThatHasLostItsPosition) {
@@ -76,6 +111,18 @@ TEST_F(RestoredStore, TellsTheHolderOfAnOpenLeaseWhatItMayHaveHadIfThatHasLostIt
   restart(beta);
   connect();
   EXPECT_EQ(take("only").lost_through, 4);
+}
+
+TEST_F(RestoredStore, KeepsWhatItPresumesOfACollectorThatThenClaimsLess) {
+  const LeaseId only{take("only").number, "only"};
+  ASSERT_TRUE(claim(only, 1));
+  const auto backup = back_up();
+  ASSERT_TRUE(claim(only, 4));
+  go_back_to(backup);
+  hand_over("only", 2);
+  EXPECT_EQ(take("only").lost_through, 4);
+  time.run_for(kTerm);
+  EXPECT_EQ(take("other").others.through, 4);
 }
 
 TEST_F(RestoredStore, LetsTheStaffGoOnWithoutTheSenderUntilTheNextStart) {
@@ -213,7 +260,7 @@ TEST_F(RestoredStore, EndsALeaseThatWasGrantedBeforeTheSenderGaveBatchesBack) {
   hand_over("last", 4);
   hand_over("former", 0);
   restore_after_a_later_batch_is_handed_over_by("last");
-  const LeaseId early{take("former").number, "former"};
+  const LeaseId early{resume("former").number, "former"};
   let_the_sender_return();
   EXPECT_FALSE(claim(early, 5));
   EXPECT_EQ(take("former").others.through, 5);

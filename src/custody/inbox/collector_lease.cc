@@ -95,10 +95,11 @@ std::optional<Outcome<CollectorLease::Taken>> CollectorLease::obstacle_to(const 
 void CollectorLease::take(const LeaseRequest& request, Reply<Taken> reply) {
   follow_start();
   follow_missed_collection();
-  if (request.through == 0 || obstacle_to(request)) return grant(request, std::move(reply));
-  before_claim(request.collector, [this, request, reply = std::move(reply)](const Outcome<void>& free) {
+  if ((request.through == 0 && request.stamp != 0) || obstacle_to(request)) return grant(request, std::move(reply));
+  const auto go_on = [this, request, reply = std::move(reply)](const Outcome<void>& free) {
     free ? grant(request, reply) : reply(tl::unexpected(free.error()));
-  });
+  };
+  request.through == 0 ? await_start(request.collector, go_on) : before_claim(request.collector, go_on);
 }
 
 void CollectorLease::grant(const LeaseRequest& request, Reply<Taken> reply) {
@@ -115,9 +116,6 @@ void CollectorLease::grant(const LeaseRequest& request, Reply<Taken> reply) {
   // The last collector needs to hear what is presumed of it only if it has lost its position, and its stamp with that.
   if (request.stamp == 0 && handed.by == request.collector)
     grant.lost_through = std::max(grant.lost_through, handed.presumed);
-  relies_on_disk_ = request.stamp == 0 && start_ != Start::kCaughtUp && alias_of(request.collector) == alias_at_start_;
-  if (relies_on_disk_ && start_ == Start::kUnheard)
-    grant.lost_through = std::max(grant.lost_through, durable_at_start_);
   if (grant.claimed.stamp == 0) grant.claimed.stamp = request.stamp;
   if (request.collector != last.collector) {
     context_.on_event({Event::Level::kInfo, "collector_changed", book_.label(),

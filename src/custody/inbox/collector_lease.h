@@ -26,7 +26,8 @@ struct LeaseRequest {
   std::optional<uint64_t> through;
   /// The lease that this collector has been waiting for, or zero.
   uint64_t after = 0;
-  /// For its first claim, if its name has none. A collector that has never collected has no stamp.
+  /// For its first claim, if its name has none. A collector that has never collected has no stamp. It may make its
+  /// position from the grant, so after a start that waits for the sender, as a claim does.
   uint64_t stamp = 0;
 };
 
@@ -116,7 +117,7 @@ class CollectorLease {
 
   /// Whether that collector may claim nothing until the sender has its turn.
   [[nodiscard]] bool needs_sender(const std::string& collector) const;
-  /// Comes before every claim and collection.
+  /// Comes before every claim and collection, and every grant to a collector with no position.
   void await_start(const std::string& collector, Reply<void> go_on);
   /// Comes before a claim is recorded. It also waits to hear the sender before a change of collector.
   void before_claim(const std::string& collector, Reply<void> go_on);
@@ -153,8 +154,6 @@ class CollectorLease {
   Instant heard_at_;
   /// The holder may have made claims before this start.
   bool lacks_claims_ = true;
-  /// The holder gave no position, and was told of its last run only what this disk had as it started.
-  bool relies_on_disk_ = false;
   /// The last batch when this start had caught up.
   std::optional<uint64_t> last_at_start_;
 };

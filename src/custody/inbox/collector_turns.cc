@@ -2,7 +2,8 @@
 //
 // 1. The first claim of each lease begins a turn, which the sender stores and shows on every new channel. Unless it is
 //    the last turn's collector, it hands over nothing before that.
-// 2. After a start, no lease claims or collects until the sender is heard, unless the store is a live one.
+// 2. After a start, no lease claims or collects until the sender is heard, unless the store is a live one. Nor is one
+//    granted to a collector with no position.
 // 3. The last turn's collector is then presumed to have had every batch so far, since it can run without the sender.
 //
 // So every other collector is told of all that may have been handed over, and the last has its own position.
@@ -20,9 +21,9 @@ constexpr Duration kTurnPatience = 2s;
 constexpr Duration kWaiverLife = 10min;
 constexpr size_t kMostTurnedAway = 8;
 
-/// The last batch that a collector can have had before this start.
+/// The last batch that a collector can have had before this start. A fork only puts off the return of those past it.
 uint64_t last_before_start(const Position& position, uint64_t durable_at_start) {
-  return std::max(position.forked ? 0 : position.furthest().seq, durable_at_start);
+  return std::max(position.furthest().seq, durable_at_start);
 }
 
 /// Its holder was granted it without news of what others may have handed over, and must ask again.
@@ -161,9 +162,7 @@ void CollectorLease::follow_start() {
 void CollectorLease::presume_lost_run(uint64_t through) {
   if (alias_at_start_.empty() || through <= book_.collected()) return;
   LeaseRecord lease = book_.lease();
-  const bool is_open = lease.term > Duration();
-  const bool was_told_too_little = relies_on_disk_ && through > durable_at_start_;
-  if (is_open && alias_of(lease.collector) == alias_at_start_ && !was_told_too_little) {
+  if (lease.term > Duration() && alias_of(lease.collector) == alias_at_start_) {
     lease.handed.add(lease.collector, {0, lease.claimed.stamp}, through, new_stamp());
     return book_.set_lease(std::move(lease));
   }
