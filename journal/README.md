@@ -232,7 +232,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A starved mesh that lost nothing resent whole windows](bugs/starved-mesh-passes-the-bill.md)
 - [An importer's leftover in the inbox stopped collection](bugs/leftover-stops-collection.md)
 - [An overloaded mesh stalls sessions, slows them and doubts sound routes (open)](bugs/overload-stalls-sessions.md)
-- [`clearing` thins a surplus on a full machine (open)](bugs/clearing-thins-a-surplus-on-a-full-machine.md)
+- [`clearing` thinned a surplus on a full machine](bugs/clearing-thins-a-surplus-on-a-full-machine.md)
 - [An owner kept a session that only another member could carry](bugs/owner-lacks-the-right-relays.md)
 - [Answers come late after a lag, or from a gateway that seldom runs (open)](bugs/answers-come-late-after-a-lag.md)
 - [Busy members took each other for dead](bugs/starved-members-are-taken-for-dead.md)
@@ -509,6 +509,9 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A restart went back to a map in which a revoked key was valid](bugs/restart-forgets-revocation.md)
 - [A restart within the second of a crash left no gap](bugs/quick-restart-hides-a-crash.md)
 - [A restore and a lost cursor handed files over twice](bugs/restore-and-lost-cursor-double-files.md)
+- [A lease that was granted blind let a reader import payments twice](bugs/blind-lease-doubles-payments.md)
+- [A lower claim erased what a start had presumed](bugs/claim-erases-a-presumption.md)
+- [After a restore that forks, a standby handed files over again](bugs/fork-hides-batches-from-a-standby.md)
 - [A restore or a revocation moved receipts out of their period](bugs/restored-sender-misdates-receipts.md)
 - [A restored coordinator refused the map that every node ran](bugs/restored-coordinator-cannot-read-later-statuses.md)
 - [A restored coordinator stayed on its backup's map, where a retired key could publish](bugs/restored-coordinator-stays-behind.md)

@@ -291,6 +291,24 @@ TEST_F(ReportTest, ALaterKillExcusesOnlyTheSymbolsThatWereStillWaitingAtItsRelay
   expect_only({.thin_surplus = 1});
 }
 
+TEST_F(ReportTest, ALaterKillOfTheReceiverExcusesOnlyTheSymbolsThatWereStillOnTheirWayToIt) {
+  // Those from r3 to b.
+  record.seen.crossings.pop_back();
+  record.seen.crossings[2].at_ms = 10'010;
+  record.spells.push_back({false, 1, "kill", true, 20'000, 21'000});
+  expect_only({.thin_surplus = 1});
+  record.seen.sightings = {{14'000, 7, 5, Whereabouts::kQueued}, {15'000, 7, 5, Whereabouts::kDropped}};
+  expect_only({.thin_surplus = 1});
+  // A starved relay notes its loss late.
+  record.seen.sightings = {{20'500, 7, 5, Whereabouts::kQueued}, {26'000, 7, 5, Whereabouts::kDropped}};
+  expect_only({});
+  record.seen.sightings = {{19'900, 7, 5, Whereabouts::kQueued}};
+  record.seen.strandings = {{20'700, 7, 5}};
+  expect_only({});
+  record.spells.back().name = "pause";
+  expect_only({.thin_surplus = 1});
+}
+
 TEST_F(ReportTest, SymbolsThatWereDroppedForWantOfADeadRelayHaveMetItsFault) {
   std::erase_if(record.seen.crossings, [](const Crossing& crossing) { return crossing.edge % 3 == 2; });
   record.seen.sightings = {{14'000, 7, 2, Whereabouts::kDropped}};

@@ -23,12 +23,14 @@ class ControlQueue : public ::testing::Test, private wire::Links {
   LinkQueues queues{time, *this, tally};
   size_t sent_bytes = 0;
   size_t sent_plans = 0;
+  size_t symbols_before_a_plan = 0;
 
  private:
   bool writable(NodeId /*neighbour*/) override { return open_; }
   void send(NodeId /*neighbour*/, wire::Frame frame) override {
     sent_bytes += frame.size();
     sent_plans += wire::is_plan(frame.head) ? 1 : 0;
+    symbols_before_a_plan += sent_plans == 0 && wire::is_symbols(frame.head) ? 1 : 0;
   }
   void close(NodeId /*neighbour*/, std::string_view /*reason*/) override {}
 
@@ -40,6 +42,21 @@ TEST_F(ControlQueue, ThatMessagesHaveFilledStillTakesAPlan) {
   queues.send_control(kNeighbour, wire::encode(wire::SignedPlan{}));
   drain();
   EXPECT_EQ(sent_plans, 1U);
+}
+
+TEST_F(ControlQueue, LetsNoSymbolsOvertakeTheirPlanThoughTheirBankIsPastItsRation) {
+  const Flow flow{NodeId{2}, NodeId{3}, 10, 100};
+  for (int message = 0; message < 100; ++message)
+    queues.send_control(kNeighbour, {Bytes(8 << 10)}, {flow.from, flow.to});
+  for (int message = 0; message < 100; ++message) queues.send_control(kNeighbour, {Bytes(100)}, {flow.from, flow.to});
+  const wire::Frame plan = wire::encode(wire::SignedPlan{});
+  queues.send_control(kNeighbour, plan, {flow.from, flow.to});
+  const coding::Geometry geometry{1, 100};
+  const wire::SymbolsFrame symbols{.generation = {0, geometry}, .symbols = {geometry, 1}};
+  queues.send_symbols(kNeighbour, flow, wire::encode(symbols));
+  drain();
+  EXPECT_EQ(sent_plans, 1U);
+  EXPECT_EQ(symbols_before_a_plan, 0U);
 }
 
 TEST_F(ControlQueue, IsBoundedForPlansToo) {

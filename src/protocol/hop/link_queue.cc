@@ -4,8 +4,8 @@ namespace relaymesh::protocol {
 namespace {
 
 constexpr size_t kMaxControlQueueBytes = 1 << 20;
-/// Beyond that, for plans alone: the symbols behind a plan are of no use without it.
-constexpr size_t kPlanReserveBytes = 512 << 10;
+/// Of the plans that wait among symbols.
+constexpr size_t kMaxPlanBytes = 3 << 19;
 /// What one origin's control frames may take of a busy link ahead of all symbols.
 constexpr double kRationOfLink = 0.05;
 constexpr double kLeastRationBytesPerSecond = 64 << 10;
@@ -70,8 +70,15 @@ void LinkQueue::send_control(wire::Frame frame, Ends owner) {
   const bool is_rationed = ration.take(runtime_.now(), owner.second, static_cast<double>(frame.size()));
   if (is_rationed && control_.frames.empty() && writable()) return write(std::move(frame));
   ControlQueue& control = is_rationed ? control_ : excess_;
-  const size_t most_bytes = kMaxControlQueueBytes + (wire::is_plan(frame.head) ? kPlanReserveBytes : 0);
-  if (control.bytes + frame.size() > most_bytes) return tally_.drop(Drop::kShed);
+  const bool fits = control.bytes + frame.size() <= kMaxControlQueueBytes;
+  if (wire::is_plan(frame.head) && !(is_rationed && fits)) {
+    if (plan_bytes_ + footprint(frame) > kMaxPlanBytes) return tally_.drop(Drop::kShed);
+    plan_bytes_ += footprint(frame);
+    // Symbols that overtook their plan would be dropped, so it leads its session's, and takes that session's turn.
+    const Flow flow{owner.first, owner.second, 0, connection_.link_mbps};
+    return enqueue(flow, std::move(frame), std::make_shared<Delivery>(wire::Output::kQueued, connection_.number));
+  }
+  if (!fits) return tally_.drop(Drop::kShed);
   control.bytes += frame.size();
   control.frames.push_back(std::move(frame));
 }
@@ -86,8 +93,12 @@ std::shared_ptr<const Delivery> LinkQueue::send_symbols(const Flow& flow, wire::
     return at_once_;
   }
   if (!delivery) delivery = std::make_shared<Delivery>(wire::Output::kQueued, connection_.number);
+  enqueue(flow, std::move(frame), delivery);
+  return delivery;
+}
 
-  // Start-time fair queueing.
+// Start-time fair queueing.
+void LinkQueue::enqueue(const Flow& flow, wire::Frame frame, std::shared_ptr<Delivery> delivery) {
   if (finishes_.size() > flows_.size() + kMostIdleFlows)
     std::erase_if(finishes_, [&](const auto& entry) { return !flows_.contains(entry.first); });
   FlowQueue& own = flows_[{flow.from, flow.to}];
@@ -97,12 +108,12 @@ std::shared_ptr<const Delivery> LinkQueue::send_symbols(const Flow& flow, wire::
   const double least_mbps = kLeastShareOfLink * std::max(flow.link_mbps, 1.0) / static_cast<double>(bank_flows);
   const size_t bytes = footprint(frame);
   const double cost = static_cast<double>(bytes) / std::max(flow.declared_mbps, least_mbps);
-  own.frames.push_back({std::move(frame), runtime_.now(), cost, delivery});
+  const auto place = wire::is_plan(frame.head) ? own.frames.begin() : own.frames.end();
+  own.frames.insert(place, {std::move(frame), runtime_.now(), cost, std::move(delivery)});
   room_.add(flow, bytes);
   bytes_ += bytes;
   counters_.queued_bytes += bytes;
   while (room_.is_exceeded_by(flow.from)) shed(flow.from);
-  return delivery;
 }
 
 LinkQueue::Waiting LinkQueue::take(Flows::iterator flow) {
@@ -110,6 +121,7 @@ LinkQueue::Waiting LinkQueue::take(Flows::iterator flow) {
   flow->second.frames.pop_front();
   const size_t bytes = footprint(next.frame);
   room_.remove(flow->first, bytes);
+  plan_bytes_ -= wire::is_plan(next.frame.head) ? bytes : 0;
   bytes_ -= bytes;
   counters_.queued_bytes -= bytes;
   if (flow->second.frames.empty()) flows_.erase(flow);
@@ -157,7 +169,7 @@ void LinkQueue::write_symbols() {
   served_ = runtime_.now();
   next.delivery->state = wire::Output::kWritten;
   next.delivery->waited = runtime_.now() - next.since > kCongestedAfter;
-  if (next.delivery->waited) wire::add_mark(next.frame, wire::kMarkCongested);
+  if (next.delivery->waited && !wire::is_plan(next.frame.head)) wire::add_mark(next.frame, wire::kMarkCongested);
   write(std::move(next.frame));
 }
 

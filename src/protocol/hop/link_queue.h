@@ -56,7 +56,7 @@ class LinkQueue {
   void note_unsent() const;
 
   [[nodiscard]] uint64_t connection() const { return connection_.number; }
-  /// Of symbols.
+  /// Of symbols, and the plans that wait among them.
   [[nodiscard]] size_t bytes() const { return bytes_; }
   /// When symbols last left.
   [[nodiscard]] Instant served() const { return served_; }
@@ -81,6 +81,7 @@ class LinkQueue {
   [[nodiscard]] bool is_empty() const { return control_.frames.empty() && excess_.frames.empty() && flows_.empty(); }
   bool writable();
   std::shared_ptr<const Delivery> hand_on(const Flow& flow, wire::Frame frame);
+  void enqueue(const Flow& flow, wire::Frame frame, std::shared_ptr<Delivery> delivery);
   void write(wire::Frame frame);
   size_t write_control(ControlQueue& control);
   void write_symbols();
@@ -96,7 +97,7 @@ class LinkQueue {
   std::shared_ptr<const Delivery> at_once_;  ///< For every frame that does not wait.
   ControlQueue control_;
   Buckets<NodeId, SplitBudget> rations_;  ///< Of `control_`, by origin.
-  /// Control frames beyond their ration. They get a small share of a busy link.
+  /// Control frames beyond their ration, other than plans. They get a small share of a busy link.
   ControlQueue excess_;
   double excess_credit_ = 0;
   Flows flows_;  ///< None is empty.
@@ -104,6 +105,7 @@ class LinkQueue {
   /// time would always go first.
   std::map<Ends, double> finishes_;
   size_t bytes_ = 0;
+  size_t plan_bytes_ = 0;  ///< Of those.
   Room room_;
   double virtual_time_ = 0;
   Instant served_;

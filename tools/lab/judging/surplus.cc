@@ -26,7 +26,7 @@ class Sample {
   void judge(SurplusFindings& findings) const {
     const Failures met = faults_met();
     const size_t spent = truth_.cuts().count_units(session_, met);
-    if (spent > session_.z ||
+    if (spent > session_.z || outlived_a_gateway() ||
         truth_.gateway_had_fault(launch_.session, launch_.at_ms - kGraceMs, launch_.at_ms + kGraceMs)) {
       ++findings.beyond_z;
       return;
@@ -56,6 +56,24 @@ class Sample {
       if (journey_.is_short(edge)) add_later_faults(edge, met);
     }
     return met;
+  }
+
+  /// Whether symbols that are missing were still waiting at a gateway, or for it, when it died.
+  [[nodiscard]] bool outlived_a_gateway() const {
+    for (size_t edge = 0; edge < plan_.edges.size(); ++edge) {
+      const Leg& leg = journey_.legs()[edge];
+      const std::optional<double> seen_ms = journey_.last_seen_ms(edge);
+      if (!journey_.is_short(edge) || !seen_ms) continue;
+      const auto dies_by = [&](NodeId gateway, double until_ms) {
+        return truth_.spells().any_during(launch_.at_ms, until_ms, [&](const Spell& spell) {
+          return spell.is_death() && !spell.on_link && spell.place == index(gateway);
+        });
+      };
+      if (journey_.from(edge) == session_.from && leg.was_left_waiting() && dies_by(session_.from, kNever)) return true;
+      const double ended_ms = leg.stranded_ms.empty() ? *seen_ms : std::max(*seen_ms, leg.stranded_ms.back());
+      if (journey_.to(edge) == session_.to && dies_by(session_.to, ended_ms)) return true;
+    }
+    return false;
   }
 
   /// Symbols can wait until a fault that begins long after their launch.
