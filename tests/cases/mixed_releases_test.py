@@ -2,8 +2,8 @@
 
 from pathlib import Path
 
-from channel import expiring_in
-from fixture import PROGRAM, eventually
+from channel import PASSING, expiring_in, insist
+from fixture import PROGRAM, Answer, eventually
 from member_group import Group
 from plain_mesh import STOPPABLE, CaseTest, star
 from releases import released_program
@@ -27,6 +27,27 @@ class MixedReleasesTest(CaseTest):
             answer = upgraded.channel(peer, "pay").decide("payment", headers=expiring_in(-1), details="required")
             self.assertNotEqual(answer.status, 200, "the late payment was stored")
             self.assertIn(answer.status, (400, 410))
+
+    def test_an_upgraded_member_drops_nothing_of_a_part_on_the_way_to_an_old_owner(self) -> None:
+        """The request lacks `details=required`, and only its second part has the header."""
+        mesh = self.mesh(star("abcd"), STOPPABLE)
+        group = Group(mesh, program=self.old).start()
+        upgraded = group.roles()[-1]
+        group.change_release(upgraded, PROGRAM)
+
+        def post(peer: str, batch: str, header: str) -> Answer:
+            body = (f"--edge\r\nBatch-Id: before-{batch}\r\n\r\n{'x' * 300_000}\r\n"
+                    f"--edge\r\nBatch-Id: {batch}\r\n{header}\r\n\r\nx\r\n--edge--\r\n").encode()
+            return insist(lambda: upgraded.channel(peer, "pay").request(
+                "POST", f"outbox/{peer}", body, {"Content-Type": "multipart/mixed; boundary=edge"}, wait=5),
+                passing=(202, *PASSING))
+
+        for peer in "bcd":
+            for header in ("Batch-Expires: 2020-01-01T00:00:00Z", "Batch-Properties: kind=debit"):
+                self.assertIn(post(peer, "payment", header).status, (400, 207), "it was stored without its header")
+                insist(lambda: upgraded.channel(peer, "pay").look_up("payment"), 404)
+            typed = post(peer, "typed", "Content-Type: application/xml")
+            self.assertEqual((typed.status, typed.headers["Batch-Properties-Dropped"]), (200, "content-type"))
 
     def test_peers_learn_that_an_upgraded_group_takes_an_expiry(self) -> None:
         """They send nothing else. A peer whose shard moves at the last restart is told anyway, so there are several."""

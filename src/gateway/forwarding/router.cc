@@ -1,6 +1,7 @@
 #include "gateway/forwarding/router.h"
 
 #include "gateway/api/call.h"
+#include "gateway/forwarding/old_owner.h"
 #include "gateway/forwarding/replay.h"
 
 namespace relaymesh::gateway {
@@ -14,12 +15,6 @@ constexpr Duration kCatchingUpTime = 2500ms;
 
 bool submits(const io::HttpRequest& request) {
   return request.path.at(1) == "outbox" && (request.method == "PUT" || request.method == "POST");
-}
-
-/// Release 0.6.0 ignores these, and checks the query only of a request that it is asked itself.
-bool needs_details(const io::HttpRequest& request) {
-  return submits(request) && (request.parameter("details") || request.headers.find("Batch-Expires") ||
-                              request.headers.find("Batch-Properties"));
 }
 
 /// A 207 refuses some of its batches.
@@ -135,13 +130,11 @@ void Router::join(Group& group) {
 
 void Router::send_to(group::MemberId member, const Admitted& request) {
   if (!tunnels_ || member == group_->self()) return serve(request);
-  if (group_->member().store_format_of(member) < custody::kLabelsWithProperties &&
-      needs_details(request.exchange->request())) {
-    return request.exchange->respond(io::HttpResponse::error(
-        400, "bad_request",
-        fmt::format("a batch can have no expiry or properties until member {} runs a release after 0.6.0", member)));
-  }
-  tunnels_->forward(member, request);
+  if (!submits(request.exchange->request()) ||
+      group_->member().store_format_of(member) >= custody::kLabelsWithProperties)
+    return tunnels_->forward(member, request);
+  if (const auto screened = screen_for_old_owner(gateway_.runtime(), member, request))
+    tunnels_->forward(member, *screened);
 }
 
 std::optional<group::MemberId> Router::owner_of(group::ShardId shard) const {
