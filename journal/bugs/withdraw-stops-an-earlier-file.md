@@ -13,8 +13,8 @@
 That fix went by the last report, so it missed a file that had come since, and any file while the folders were paused or down.
 
 - **Fix:** the command waits until every reporter has looked at its folders after the command began, and stops nothing if that takes over 10 s. No clocks are compared. A report says how long after the answer to the last one it looked, and the gateway adds that to when the last one came. So a report that was held up on its way does not pass for a fresh one. Every member that answers gets each report.
-- **Silence is not absence.** A gateway keeps the empty file `hot-folders` once it has had a report, so that a restart does not hide stopped folders. A report that cannot name all repeated names, as from 0.7.0, counts as none. The outbox's listing has the answer too, for a token that may not trace.
+- **Silence is not absence.** A gateway keeps the empty file `hot-folders` once it has had a report, so that a restart does not hide stopped folders. Once one reporter of several falls silent, the others do not speak for a batch that was pending by then. A restart in a new container looks the same, so those batches need `--exact`. A report that cannot name all repeated names, as from 0.7.0, counts as none. The outbox's listing has the answer too, for a token that may not trace.
 - **Cost:** a withdrawal by name waits for 1 s on average and 2 s at most, and for two reports just after a start. `--exact` and `DELETE` do not wait.
 - **Options that lost:** two reports in a row, which doubles the wait. A mark on each batch of the hot folders, which older gateways would refuse.
-- **What it cannot see:** hot folders that have never reported to this gateway or member, and a reporter that has been silent for 10 s while another runs. A restart in a new container looks the same as the second.
-- **Test:** `test_the_command_stops_no_earlier_file_before_the_hot_folders_have_reported_a_later_one` and `test_a_restarted_gateway_does_not_take_silent_hot_folders_for_none`.
+- **What it cannot see:** hot folders that have never reported to this gateway or member, or that stopped before its restart while a standby's go on.
+- **Test:** `test_the_command_stops_no_earlier_file_before_the_hot_folders_have_reported_a_later_one`, `test_a_restarted_gateway_does_not_take_silent_hot_folders_for_none` and `test_a_standbys_reports_say_nothing_of_the_files_of_silent_hot_folders`.

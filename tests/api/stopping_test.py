@@ -220,6 +220,27 @@ class StoppingTest(TwoBanks):
         self.b.start()
         self.assertEqual([self.ask("GET", each).status for each in ("EOD.csv", "wrong.csv")], [200, 410])
 
+    def test_a_standbys_reports_say_nothing_of_the_files_of_silent_hot_folders(self) -> None:
+        def report(reporter: str, problems: list[str]) -> None:
+            body = json.dumps({"reporter": reporter, "peers": [], "problems": problems})
+            self.assertEqual(self.a.curl("POST", "/v1/folders", "--data-binary", body).status, 204)
+
+        def only_the_standby_counts() -> bool:
+            report("standby", [])
+            return not self.a.curl("GET", "/v1/sessions").json["hot_folders"]["problems"]
+
+        def is_seen(batch_id: str) -> bool:
+            listing = self.a.curl("GET", f"/v1/outbox/b?channel=pay&id={batch_id}", "-H", "Cache-Control: max-stale")
+            return listing.json["folders_seen_ms_ago"] is not None
+
+        self.stop_receiver()
+        self.assertEqual(self.pay("EOD.csv", wait=0).status, 202)
+        report("active", ["it is about to stop"])
+        eventually(only_the_standby_counts, "the others' report had lapsed")
+        self.assertEqual(self.pay("later.csv", wait=0).status, 202)
+        report("standby", [])
+        self.assertEqual([is_seen(each) for each in ("EOD.csv", "later.csv")], [False, True])
+
     def test_a_backlog_of_many_runs_that_never_left_is_void_and_not_in_doubt(self) -> None:
         self.stop_receiver()
         parts = multipart([(f"Batch-Id: {number}\r\n{PAST}", b"x") for number in range(1000)])

@@ -2,8 +2,8 @@
 
 from channel import PAYMENT, Channel, expiring_in, insist
 from known_bug import known_bug
-from nodes import Node, run
-from plain_mesh import STOPPABLE, CaseTest
+from nodes import run
+from plain_mesh import STOPPABLE, CaseTest, Mesh
 
 
 def submit_payments(pay: Channel, thousands: int, void_one_in: int) -> None:
@@ -14,11 +14,12 @@ def submit_payments(pay: Channel, thousands: int, void_one_in: int) -> None:
 
 
 class ReceiptExportsTest(CaseTest):
-    def assert_exports(self, gateway: Node) -> None:
-        bundle = self.folder() / "a.bundle"
+    def assert_exports(self, mesh: Mesh) -> None:
+        gateway, bundle = mesh["a"], self.folder() / "a.bundle"
         exported = gateway.command("bundle", "export", "--peer", "b", "-o", bundle)
         self.assertEqual(exported.returncode, 0, exported.stderr)
         self.assertLess(bundle.stat().st_size, 64 << 20)
+        self.assertIn("Valid.", run("bundle", "verify", bundle, "--operator-key", mesh.operator_key, check=True).stdout)
         self.assertLess(len(gateway.channel("b", "pay").request("GET", "receipts/b").body), 4 << 20)
 
     def test_receipts_can_be_exported_after_an_outage_in_which_many_payments_expired(self) -> None:
@@ -34,9 +35,9 @@ class ReceiptExportsTest(CaseTest):
         mesh["b"].slow_syncs(1000)
         mesh.firewall.heal()
         pay.deliver("last")
-        self.assert_exports(mesh["a"])
+        self.assert_exports(mesh)
 
-    def revoke_after_void_payments(self, thousands: int) -> Node:
+    def revoke_after_void_payments(self, thousands: int) -> Mesh:
         """Each older receipt is then proved under the newest head, past every void batch that came after it."""
         mesh = self.mesh(terms=STOPPABLE).start()
         pay, enrolment = mesh["a"].channel("b", "pay"), mesh.enrolments["b"]
@@ -49,14 +50,14 @@ class ReceiptExportsTest(CaseTest):
             enrolment[1:] = keys
             mesh.publish()
         pay.deliver("last")
-        return mesh["a"]
+        return mesh
 
     def test_receipts_can_be_exported_after_the_peers_key_is_revoked(self) -> None:
         self.assert_exports(self.revoke_after_void_payments(8))
 
     @known_bug("each receipt lists the later void batches")
     def test_the_answer_to_a_list_stays_small_after_the_peers_key_is_revoked(self) -> None:
-        pay = self.revoke_after_void_payments(2).channel("b", "pay")
+        pay = self.revoke_after_void_payments(2)["a"].channel("b", "pay")
         pay.await_comparison()
         sent = pay.request("GET", "outbox/b", after=1).json()["batches"]
         body = b"".join(f"--edge\r\nBatch-Id: {batch['id']}\r\nBatch-Expires: {batch['expires_at']}\r\n\r\n".encode()

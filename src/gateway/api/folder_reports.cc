@@ -66,8 +66,12 @@ FolderReport FolderReport::added_to(const std::optional<FolderReport>& before) c
   for (const auto& part : sum.parts) {
     if (part->reporter == reporter) own->looked_at = std::min(part->time + rest, time);
   }
-  std::erase_if(sum.parts,
-                [this](const auto& part) { return part->reporter == reporter || time - part->time > kLife; });
+  if (before) sum.last_of_silent = before->last_of_silent;
+  std::erase_if(sum.parts, [&](const auto& part) {
+    const bool is_silent = part->reporter != reporter && time - part->time > kLife;
+    if (is_silent) sum.last_of_silent = std::max(sum.last_of_silent, std::optional(part->time));
+    return is_silent || part->reporter == reporter;
+  });
   if (sum.parts.size() == kMostReporters) sum.parts.erase(sum.parts.begin());
   sum.parts.push_back(own);
   for (const auto& part : sum.parts) {

@@ -53,6 +53,8 @@ struct FolderReport {
   std::string reporter;
   /// Of a sum: the latest report of each reporter, the oldest first.
   std::vector<std::shared_ptr<const FolderReport>> parts;
+  /// Of a sum: the latest report of a reporter that has since been left out. Its folders may still have files.
+  std::optional<Instant> last_of_silent;
 
   static Result<FolderReport> parse(const boost::json::object& body, Instant now);
   /// The sum of this report and those of the other reporters in `before` that still run.

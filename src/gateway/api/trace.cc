@@ -108,6 +108,15 @@ std::vector<std::string> remarks_on(const Trace& trace, const json::array& shown
   return remarks;
 }
 
+/// Whether the batch may be pending, and have come from hot folders that have stopped while others run.
+bool may_be_of_silent_folders(const Call& call, const ChannelId& to, const std::string& id, Instant last_report) {
+  const custody::Outcome<custody::SentBatch> sent = call.gateway().custody(to).find_sent(to, id);
+  if (!sent) return sent.error().code != custody::Refusal::Code::kUnknownBatch;
+  const Runtime& runtime = call.gateway().runtime();
+  const WallTime silent_by = runtime.wall_time() - (runtime.now() - last_report) + FolderReport::kLife;
+  return sent->state == custody::SentBatch::State::kPending && sent->batch.details.accepted_at <= silent_by;
+}
+
 /// Whether a file of that name follows the first on its way to the channel that was asked about, perhaps as no batch.
 json::object later_files(const Trace& trace) {
   const auto has_upload = [&](const TraceFindings& side) {
@@ -211,7 +220,9 @@ void add_later_files(const Call& call, const ChannelId& to, const std::string& n
   const std::string peer = call.gateway().names_of(to).label();
   view["later_file_waits"] = folders && folders->repeats(peer, name);
   if (!folders && !call.api().folder_mark.is_set()) return;
-  const std::optional<Instant> as_of = folders ? folders->knows_names_as_of(peer) : std::nullopt;
+  std::optional<Instant> as_of = folders ? folders->knows_names_as_of(peer) : std::nullopt;
+  if (as_of && folders->last_of_silent && may_be_of_silent_folders(call, to, name, *folders->last_of_silent))
+    as_of.reset();
   view["folders_seen_ms_ago"] = as_of ? json::value(to_ms(call.gateway().runtime().now() - *as_of)) : json::value();
 }
 
