@@ -233,6 +233,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [An importer's leftover in the inbox stopped collection](bugs/leftover-stops-collection.md)
 - [An overloaded mesh stalls sessions, slows them and doubts sound routes (open)](bugs/overload-stalls-sessions.md)
 - [`clearing` thinned a surplus on a full machine](bugs/clearing-thins-a-surplus-on-a-full-machine.md)
+- [`mesh_overload` failed on a `503` that no gateway could avoid](bugs/overload-test-forbids-a-503.md)
 - [An owner kept a session that only another member could carry](bugs/owner-lacks-the-right-relays.md)
 - [Answers come late after a lag, or from a gateway that seldom runs (open)](bugs/answers-come-late-after-a-lag.md)
 - [Busy members took each other for dead](bugs/starved-members-are-taken-for-dead.md)

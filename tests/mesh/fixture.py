@@ -231,14 +231,16 @@ class MeshTest(unittest.TestCase):
         self.addCleanup(self._stop, lab)
         return lab
 
-    def replay(self, workload: Workload, *options: object, passes: bool = True) -> Any:
-        """Returns the report of `lab run`."""
+    def replay(self, workload: Workload, *options: object, passes: bool | None = True) -> Any:
+        """Returns the report of `lab run`. With `passes=None`, the caller judges its failures."""
         folder = self.folder()
         report = folder / "report.json"
         words = ("lab", "run", workload.write(folder / "workload"), "--dir", folder / "run", "--report", report)
-        done = relaymesh(*words, *options, check=passes)
-        self.assertEqual(done.returncode == 0, passes, done.stdout + done.stderr)
-        return json.loads(report.read_text())
+        done = relaymesh(*words, *options, check=bool(passes))
+        self.assertTrue(report.exists(), done.stdout + done.stderr)
+        found = json.loads(report.read_text())
+        self.assertEqual(done.returncode == 0, found["passed"] if passes is None else passes, done.stdout + done.stderr)
+        return found
 
     def _stop(self, lab: Lab) -> None:
         lab.down()

@@ -164,6 +164,7 @@ class Judge {
       if (truth_.surely_feasible(session, asked_ms - kGraceMs, answered_ms, in_doubt ? 0 : kLongestStallMs)) {
         note(verdict_.violations.wrongly_refused, session,
              fmt::format("refused as {} at {:.0f} ms", in_doubt ? "in doubt" : "infeasible", answered_ms));
+        verdict_.wrongly_infeasible += in_doubt || has_bad_bank(session) ? 0 : 1;
       } else if (!truth_.surely_infeasible(session, asked_ms, answered_ms)) {
         ++unjudged;
       }

@@ -41,6 +41,8 @@ struct Verdict {
   /// The sampled generations to which `thin_surplus` applies.
   uint64_t generations_checked = 0;
   uint64_t honest_relays_named = 0;
+  /// The part of `wrongly_refused` that was answered `422`. Overload explains only the rest.
+  uint64_t wrongly_infeasible = 0;
   /// The first few violations of each kind, in words.
   std::vector<std::string> examples;
   /// What could not be judged, and why.

@@ -72,6 +72,7 @@ void add_verdict(json::object& out, const Report& report) {
       {"thin_surplus", found.thin_surplus},       {"unsound_receipts", found.unsound_receipts},
       {"wrongly_named", found.wrongly_named},     {"against_policy", found.against_policy}};
   out["honest_relays_named"] = report.verdict.honest_relays_named;
+  out["wrongly_infeasible"] = report.verdict.wrongly_infeasible;
   out["dropped_frames"] = json::value_from(report.dropped_frames);
   const GatewayTotals& claimed = report.bill.claimed;
   out["generations"] = {{"sent", claimed.generations},
