@@ -20,21 +20,11 @@ void BlockHeap::use_for_buffers() {
 
 BlockHeap* BlockHeap::for_buffers() { return buffer_heap; }
 
-BlockHeap::BlockHeap(size_t most_bytes) {
-  void* region =
-      ::mmap(nullptr, most_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (region == MAP_FAILED) return;
-  ::madvise(region, most_bytes, MADV_HUGEPAGE);
-  region_ = static_cast<uint8_t*>(region);
-  region_bytes_ = most_bytes;
-  add_free(region_, region_bytes_);
+BlockHeap::BlockHeap(size_t most_bytes) : region_(most_bytes) {
+  if (region_.size() > 0) add_free(region_.data(), region_.size());
 }
 
-BlockHeap::~BlockHeap() {
-  if (region_ == nullptr) return;
-  ASAN_UNPOISON_MEMORY_REGION(region_, region_bytes_);
-  ::munmap(region_, region_bytes_);
-}
+BlockHeap::~BlockHeap() { ASAN_UNPOISON_MEMORY_REGION(region_.data(), region_.size()); }
 
 std::shared_ptr<uint8_t[]> BlockHeap::take(size_t bytes) {
   const size_t rounded = (bytes + kPageBytes - 1) / kPageBytes * kPageBytes;
@@ -42,6 +32,7 @@ std::shared_ptr<uint8_t[]> BlockHeap::take(size_t bytes) {
   const auto best = by_size_.lower_bound({rounded, nullptr});
   if (best == by_size_.end()) return nullptr;
   const auto [free_bytes, block] = *best;
+  if (!region_.open(block - region_.data() + rounded)) return nullptr;
   remove_free(by_place_.find(block));
   if (free_bytes > rounded) add_free(block + rounded, free_bytes - rounded);
   taken_bytes_ += rounded;

@@ -7,6 +7,8 @@
 #include <mutex>
 #include <set>
 
+#include "base/region.h"
+
 namespace relaymesh {
 
 /// One heap of large blocks for all threads, on huge pages. glibc keeps a heap for each thread, and where some thirty
@@ -41,8 +43,7 @@ class BlockHeap {
   void add_free(uint8_t* block, size_t bytes);
   void remove_free(ByPlace::iterator block);
 
-  uint8_t* region_ = nullptr;
-  size_t region_bytes_ = 0;
+  Region region_;
   std::atomic<size_t> taken_bytes_ = 0;
   std::mutex mutex_;
   // The free blocks, of which no two touch.

@@ -3,31 +3,12 @@
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <span>
 #include <utility>
 
 namespace relaymesh::io {
-namespace {
 
-constexpr size_t kHugePageBytes = 2 << 20;
-
-}  // namespace
-
-SmallHeap::SmallHeap(size_t most_bytes) {
-  void* mapping = ::mmap(nullptr, most_bytes + kHugePageBytes, PROT_READ | PROT_WRITE,
-                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (mapping == MAP_FAILED) return;
-  mapping_ = mapping;
-  region_ = static_cast<uint8_t*>(mapping) + -reinterpret_cast<uintptr_t>(mapping) % kHugePageBytes;
-  region_bytes_ = most_bytes;
-  ::madvise(region_, region_bytes_, MADV_HUGEPAGE);
-  slabs_ = reinterpret_cast<Slab*>(region_);
-  touched_slabs_ = first_slab();
-}
-
-SmallHeap::~SmallHeap() {
-  if (mapping_ != nullptr) ::munmap(mapping_, region_bytes_ + kHugePageBytes);
-}
+SmallHeap::SmallHeap(size_t most_bytes)
+    : region_(most_bytes), slabs_(reinterpret_cast<Slab*>(region_.data())), touched_slabs_(first_slab()) {}
 
 size_t SmallHeap::bytes_of(size_t size_class) {
   const size_t fine = std::min(size_class, kFineBytes / kFineStep);
@@ -46,10 +27,10 @@ void* SmallHeap::take_slowly(size_t size_class) {
 }
 
 SmallHeap::Slab* SmallHeap::new_slab(size_t size_class) {
-  if (unused_ == nullptr && touched_slabs_ >= region_bytes_ / kSlabBytes) return nullptr;
+  if (unused_ == nullptr && !region_.open((touched_slabs_ + 1) * kSlabBytes)) return nullptr;
   Slab* slab = unused_ != nullptr ? std::exchange(unused_, unused_->next) : &slabs_[touched_slabs_++];
   *slab = {.size_class = static_cast<uint8_t>(size_class)};
-  uint8_t* memory = region_ + (slab - slabs_) * kSlabBytes;
+  uint8_t* memory = region_.data() + (slab - slabs_) * kSlabBytes;
   const size_t bytes = bytes_of(size_class);
   for (size_t i = kSlabBytes / bytes; i-- > 0;) slab->free = new (memory + i * bytes) Block{slab->free};
   open(*slab);
@@ -86,7 +67,7 @@ void SmallHeap::collect() {
 }
 
 void SmallHeap::trim() {
-  constexpr size_t kSlabsInAPage = kHugePageBytes / kSlabBytes;
+  constexpr size_t kSlabsInAPage = Region::kHugePageBytes / kSlabBytes;
   collect();
   // The lowest are then used first, so that the highest pages can empty.
   unused_ = nullptr;
@@ -98,14 +79,14 @@ void SmallHeap::trim() {
     }
     slabs_[i].next = std::exchange(unused_, &slabs_[i]);
     if (i % kSlabsInAPage == 0 && i + kSlabsInAPage <= unused_until)
-      ::madvise(region_ + i * kSlabBytes, kHugePageBytes, MADV_DONTNEED);
+      ::madvise(region_.data() + i * kSlabBytes, Region::kHugePageBytes, MADV_DONTNEED);
   }
 }
 
 size_t SmallHeap::taken_bytes() {
   collect();
   size_t bytes = 0;
-  for (const Slab& slab : std::span(slabs_, touched_slabs_)) bytes += slab.taken * bytes_of(slab.size_class);
+  for (size_t i = first_slab(); i < touched_slabs_; ++i) bytes += slabs_[i].taken * bytes_of(slabs_[i].size_class);
   return bytes;
 }
 

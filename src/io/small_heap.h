@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <new>
 
+#include "base/region.h"
+
 namespace relaymesh::io {
 
 /// One thread's small objects, packed by size on huge pages. A node wakes with cold caches, and waits for memory at
@@ -19,7 +21,6 @@ class SmallHeap {
   explicit SmallHeap(size_t most_bytes);
   SmallHeap(const SmallHeap&) = delete;
   SmallHeap& operator=(const SmallHeap&) = delete;
-  ~SmallHeap();
 
   /// Aligned to 16 bytes. Null if it is too large, or there is no room.
   void* take(size_t bytes) {
@@ -35,7 +36,7 @@ class SmallHeap {
   }
 
   /// Any thread may call these two.
-  [[nodiscard]] bool owns(const void* block) const { return offset_of(block) < region_bytes_; }
+  [[nodiscard]] bool owns(const void* block) const { return offset_of(block) < region_.size(); }
   void give_back_from_afar(void* block);
 
   /// Gives the kernel each huge page that holds nothing.
@@ -77,9 +78,9 @@ class SmallHeap {
   }
   static size_t bytes_of(size_t size_class);
   [[nodiscard]] size_t offset_of(const void* block) const {
-    return reinterpret_cast<uintptr_t>(block) - reinterpret_cast<uintptr_t>(region_);
+    return reinterpret_cast<uintptr_t>(block) - reinterpret_cast<uintptr_t>(region_.data());
   }
-  [[nodiscard]] size_t first_slab() const { return region_bytes_ / kSlabBytes * sizeof(Slab) / kSlabBytes + 1; }
+  [[nodiscard]] size_t first_slab() const { return region_.size() / kSlabBytes * sizeof(Slab) / kSlabBytes + 1; }
 
   void* take_slowly(size_t size_class);
   void collect();
@@ -88,9 +89,7 @@ class SmallHeap {
   void open(Slab& slab);
   void unlink(Slab& slab);
 
-  void* mapping_ = nullptr;
-  uint8_t* region_ = nullptr;
-  size_t region_bytes_ = 0;
+  Region region_;
   Slab* slabs_ = nullptr;  ///< One for each part of the region, whose front they take.
   alignas(64) std::array<Slab*, kClasses> open_{};
   Slab* unused_ = nullptr;

@@ -30,7 +30,6 @@ class MemoryTest(CaseTest):
             list(pool.map(submit, range(thousands)))
         self.assertLessEqual(a.memory_mib("VmHWM"), most_mib, "the gateway has grown to over 400 MiB")
 
-    @known_bug("bad_alloc")
     def test_a_gateway_runs_under_a_data_limit_of_several_times_its_memory(self) -> None:
         """The limit counts what is mapped, used or not. Workers map it at once, as threads for HTTP do under load."""
         self.use_two_processors()
