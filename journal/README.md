@@ -240,6 +240,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Busy members took each other for dead](bugs/starved-members-are-taken-for-dead.md)
 - [Five small faults of the API and `receive`](bugs/more-api-leads.md)
 - [ISO 20022 with an unlisted prefix shrinks far less](bugs/unlisted-prefix-shrinks-less.md)
+- [Names pile up in memory behind slow syncs](bugs/names-pile-up-in-memory.md)
 - [One bad bit loads a whole backlog into memory (open)](bugs/one-bad-bit-loads-a-backlog-into-memory.md)
 - [One relay's false word of a backlog kept a dead neighbour from being named](bugs/false-backlog-hides-a-dead-relay.md)
 - [Open: a sender's old backup forks if its peer keeps no receipts](bugs/old-backup-forks-without-vault.md)

@@ -13,6 +13,7 @@ class Loans;
 inline constexpr Duration kConfirmationPatience = 5s;
 
 class Answerer;
+class Archiver;
 class Fetcher;
 class StreamWriter;
 
@@ -38,6 +39,8 @@ struct StoreContext {
   std::unique_ptr<store::Store> store;
   /// Null unless other stores share its segments.
   std::shared_ptr<Loans> loans;
+  /// The one that tends the books.
+  Archiver* archiver = nullptr;
   /// When the books' clock would have read zero.
   Instant epoch;
   std::function<void(const Event&)> on_event = [](const Event&) {};

@@ -28,7 +28,9 @@ class GatewayCustody : public Custody {
                      [this] {
                        for (const Task& task : std::exchange(context_.awaiting_grant, {})) task();
                      }),
-        tick_timer_(context_.runtime, [this] { tick(); }) {}
+        tick_timer_(context_.runtime, [this] { tick(); }) {
+    context_.archiver = &archiver_;
+  }
   ~GatewayCustody() override {
     context_.budgets().stores -= std::erase(context_.commons->stores, &context_);
     for (OldestCopies& copies : context_.commons->oldest) copies.forget();

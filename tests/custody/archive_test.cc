@@ -261,5 +261,39 @@ TEST_F(Archive, OldCollectionsAreThinnedWithoutShorteningRetention) {
   EXPECT_LT(journal_bytes(beta), 20'000);
 }
 
+TEST(ArchiveRounds, HoldBackAFloodOfHeavyNamesButNoOtherChannelAndLoseNone) {
+  constexpr size_t kNames = 11'000;
+  TwoBanks banks;
+  banks.set_sessions({{.from = TwoBanks::kAlpha, .to = TwoBanks::kBeta, .channels = {"flood"}}});
+  banks.alpha.recent_names = banks.beta.recent_names = 1024;
+  banks.restart(banks.alpha);
+  banks.restart(banks.beta);
+  banks.connect();
+  const ChannelId flood{TwoBanks::kBeta, "flood"};
+  size_t receipts = 0;
+  const auto submit = [&](const ChannelId& to, const std::string& id) {
+    auto upload = banks.alpha->begin_upload(to, {.id = id, .properties = {{"p", std::string(4000, 'x')}}}).value();
+    banks.alpha->submit(std::move(upload), 60s, [&](const auto& answer) { receipts += answer && *answer ? 1 : 0; });
+  };
+  // Signed heads lie among the first names.
+  for (const std::string& id : numbered("early-", 20)) {
+    submit(flood, id);
+    banks.time.run_for(200ms);
+  }
+  const std::vector<std::string> ids = numbered("flood-", kNames);
+  for (const std::string& id : ids) submit(flood, id);
+  const uint64_t accepted = banks.alpha->outbox_stats(flood).accepted_batches;
+  EXPECT_LT(accepted, kNames);
+  submit(TwoBanks::kBeta, "other");
+  EXPECT_EQ(banks.alpha->outbox_stats(TwoBanks::kBeta).accepted_batches, 1);
+  EXPECT_TRUE(banks.time.run_until([&] { return receipts == kNames + 21; }, 60s));
+
+  banks.restart(banks.alpha);
+  banks.connect();
+  banks.in_channel = "flood";
+  EXPECT_THAT(banks.receipt("early-8"), HasReceipt(8));
+  for (size_t place = 0; place < kNames; place += 499) EXPECT_THAT(banks.receipt(ids[place]), HasReceipt(21 + place));
+}
+
 }  // namespace
 }  // namespace relaymesh::testing

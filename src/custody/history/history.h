@@ -88,8 +88,8 @@ class History {
   void forget_through(const Checkpoint& checkpoint);
   void keep_through(const Checkpoint& checkpoint);
 
-  [[nodiscard]] Draft draft(uint64_t through, size_t page_entries) const {
-    return draft_slice(recent_, heads_, through, page_entries);
+  [[nodiscard]] Draft draft(uint64_t through, size_t page_entries, std::span<const Draft> earlier = {}) const {
+    return draft_slice(recent_, heads_, through, page_entries, earlier);
   }
   /// Of entries that are not archived.
   [[nodiscard]] Bytes duplicate(uint64_t after, uint64_t through) const {

@@ -111,11 +111,14 @@ Bytes read_what_is_left(const Slice& slice) {
 
 }  // namespace
 
-Draft draft_slice(const Chain& chain, const std::deque<SignedHead>& heads, uint64_t through, size_t page_entries) {
+Draft draft_slice(const Chain& chain, const std::deque<SignedHead>& heads, uint64_t through, size_t page_entries,
+                  std::span<const Draft> earlier) {
   Draft draft;
   Writer pages;
   Writer summary;
-  uint64_t seq = chain.base().seq;
+  uint64_t seq = earlier.empty() ? chain.base().seq : earlier.back().slice.last;
+  size_t next_head = 0;
+  for (const Draft& one : earlier) next_head += one.heads;
   for (size_t count = 0; count < kMostSlicePages && seq < through && pages.view().size() < kEnoughSliceBytes; ++count) {
     PageSummary page{.info = {.after = seq, .offset = static_cast<uint32_t>(pages.view().size())}};
     Sums& sums = page.info.sums;
@@ -137,7 +140,8 @@ Draft draft_slice(const Chain& chain, const std::deque<SignedHead>& heads, uint6
     const auto stays = [&](size_t i) {
       return i + 1 == heads.size() || heads[i].seq > seq || heads[i + 1].seq > through;
     };
-    for (; draft.heads < heads.size() && !stays(draft.heads); ++draft.heads) own.push_back(heads[draft.heads]);
+    while (next_head < heads.size() && !stays(next_head)) own.push_back(heads[next_head++]);
+    draft.heads += own.size();
     write_list(pages, own, [](Writer& out, const SignedHead& head) {
       write_signatures(out.varint(head.seq).varint(head.sent ? 0 : 1), head);
     });

@@ -102,8 +102,10 @@ struct Draft {
   std::vector<store::PayloadPtr> payloads;
 };
 
-/// Of the chain's oldest entries, up to `through` and as many as a slice takes. It leaves the last head over them.
-Draft draft_slice(const Chain& chain, const std::deque<SignedHead>& heads, uint64_t through, size_t page_entries);
+/// Of the chain's oldest entries that the `earlier` drafts leave, up to `through` and as many as a slice takes. It
+/// leaves the last head over them.
+Draft draft_slice(const Chain& chain, const std::deque<SignedHead>& heads, uint64_t through, size_t page_entries,
+                  std::span<const Draft> earlier);
 std::optional<std::vector<PageSummary>> parse_summary(ByteView summary);
 /// Of the entries in (after, through].
 Bytes draft_duplicate(const Chain& chain, uint64_t after, uint64_t through);

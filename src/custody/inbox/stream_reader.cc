@@ -69,6 +69,10 @@ bool StreamReader::may_read() {
     if (!std::exchange(awaits_store_, true)) context_.store->when_uncrowded(lifetime_.guard(go_on));
     return false;
   }
+  if (batch_bytes_left_ == 0 && context_.archiver->holds_back(book_) && run_weight_ == 0) {
+    if (!std::exchange(awaits_store_, true)) context_.archiver->after_round(lifetime_.guard(go_on));
+    return false;
+  }
   if (batch_bytes_left_ == 0) return true;
   if (Promise& promise = pending_.back().intake->promise(); !promise.obtain()) {
     if (!std::exchange(awaits_store_, true)) context_.awaiting_grant.emplace_back(lifetime_.guard(go_on));

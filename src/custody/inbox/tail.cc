@@ -14,10 +14,16 @@ Tail::Tail(StoreContext& context, InboxBook& book, Notary& notary, Task on_uncro
       names_(book.names()),
       old_heads_after_(book.last()),
       archiver_(context, on_uncrowded),
+      settled_timer_(context.runtime, on_uncrowded),
       step_timer_(context.runtime, [this, on_uncrowded = std::move(on_uncrowded)] {
         refill_ && refill_->sent ? copy_names(*refill_) : shed_history();
         if (!step_timer_.armed()) Task{on_uncrowded}();
       }) {}
+
+bool Tail::is_long() const {
+  constexpr uint64_t kMostWeight = 16 * 1024;
+  return weight_of_names(chain_.size(), chain_.detail_bytes()) > kMostWeight;
+}
 
 void Tail::shed_history() {
   if (context_.failed()) return;
@@ -206,6 +212,7 @@ Read<void> Tail::judge_next(Passage passage, SigningTime sent_at) {
 }
 
 Status Tail::settle_through(const Sent& sent) {
+  if (is_long()) settled_timer_.set_within(0us);
   RM_TRY(check_sent(chain_.head(sent.seq), sent.signed_by));
   for (; book_.last() < sent.seq; arrivals_.pop_front()) {
     RM_TRY(judge_next(arrivals_.front().second, sent.signed_by.time));

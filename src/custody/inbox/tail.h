@@ -36,9 +36,10 @@ class Tail {
   [[nodiscard]] uint64_t awaited_seq() const { return awaited_seq_; }
   /// Whether the names of a refill wait for room on the disk.
   [[nodiscard]] bool lacks_room() const { return refill_ && refill_->lacks_room; }
-  /// Whether so many names wait to be archived or copied, or to go, that nothing more may be taken.
+  /// Whether so many names wait to be checked, archived or copied, or to go, that nothing more may be taken.
   [[nodiscard]] bool crowded() const {
-    return step_timer_.armed() || (refill_ && (refill_->sent || archiver_.is_behind(refill_->names, kMaxSeq)));
+    return step_timer_.armed() || (has_signature() && is_long()) ||
+           (refill_ && (refill_->sent || archiver_.is_behind(refill_->names, kMaxSeq)));
   }
 
  private:
@@ -55,6 +56,8 @@ class Tail {
     bool lacks_room = false;
   };
 
+  /// A stream leaves out what a name shares with the last, so its window does not bound their memory.
+  [[nodiscard]] bool is_long() const;
   Status check_sent(const Head& head, const Signed& sent) const;
   Status settle_through(const Sent& sent);
   /// Decides the fate of the book's next batch, unless it came with one.
@@ -93,6 +96,7 @@ class Tail {
   uint64_t old_heads_after_;
   std::optional<Refill> refill_;
   Archiver archiver_;
+  Timer settled_timer_;
   Timer step_timer_;
   bool has_begun_ = false;
 };

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "custody/history/archiver.h"
 #include "custody/history/name_search.h"
 #include "custody/in_turn.h"
 #include "custody/outbox/loans.h"
@@ -116,7 +117,7 @@ class Outbox::Incoming : public Upload {
   [[nodiscard]] bool may_ask_peer() const { return !has_asked_peer_ && outbox.sender_.may_have_news(); }
 
   void advance() {
-    if (reply && intake.done()) return outbox.place(*this);
+    if (reply && intake.done()) return place();
     if (!ready_ || intake.crowded() || intake.unhashed_bytes() > kMostUnhashedUploadBytes) return;
     if (!outbox.context_.store->crowded()) return std::exchange(ready_, nullptr)({});
     if (std::exchange(awaits_store_, true)) return;
@@ -140,6 +141,16 @@ class Outbox::Incoming : public Upload {
   Reply<Put> reply;
 
  private:
+  void place() {
+    Archiver& archiver = *outbox.context_.archiver;
+    if (!archiver.holds_back(outbox.book_) || outbox.knows(submission.id)) return outbox.place(*this);
+    archiver.after_round(lifetime_.guard([this] {
+      // Its predecessor may have waited too.
+      submitted_at = outbox.context_.runtime.now();
+      place();
+    }));
+  }
+
   Outcome<void> make_room(uint64_t bytes) {
     if (outbox.context_.failed()) return outbox.context_.refuse_failed();
     RM_TRY(outbox.check_size(submission.id, bytes));
@@ -490,7 +501,7 @@ bool Outbox::submit_run(std::span<const WholeBatch> batches, const Deadline& dea
   // The details of a stoppable batch depend on those before it.
   if (batches.empty() || context_.failed() || context_.store->crowded() || !check_open() ||
       sender_.is_stoppable_by_map() || book_.label_format() >= kStoppableLabels ||
-      !names_fit(context_, book_, arriving_.size() + batches.size()))
+      !names_fit(context_, book_, arriving_.size() + batches.size()) || context_.archiver->holds_back(book_))
     return false;
   std::vector<Put> puts;
   puts.reserve(batches.size());
