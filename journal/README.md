@@ -256,6 +256,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [The first start on a store of 0.2.0 failed on a full disk](bugs/upgrade-needs-free-disk.md)
 - [The ledger is too high while an attacker moves (open)](bugs/ledger-counts-dropped-frames.md)
 - [Three forks come though the receiver's disk is sound (open)](bugs/forks-with-one-sound-disk.md)
+- [Two half-received batches keep each other out](bugs/two-saved-parts-block-each-other.md)
 - [Two mixers can draw dependent weights (open)](bugs/mixers-draw-dependent-weights.md)
 - [Two very slow disks of three stop the sound member's shards (partly open)](bugs/two-slow-disks-stop-a-shard.md)
 - [`group create` pauses a gateway that has a stoppable backlog (open)](bugs/group-create-pauses-with-a-stoppable-backlog.md)

@@ -3,7 +3,6 @@
 import os
 import shutil
 
-from known_bug import known_bug
 from plain_mesh import CaseTest, star
 from waiting import awaited, within
 
@@ -26,7 +25,6 @@ class RoomTest(CaseTest):
         each = sum(file.stat().st_blocks * 512 for file in b.data.glob("store/data-*")) // batches
         self.assertLessEqual(each, 680, f"the disk has {each} bytes for each receipt")
 
-    @known_bug("the two parts keep each other out")
     def test_two_half_received_batches_are_delivered_on_a_disk_that_has_room_for_either(self) -> None:
         """Each sender dies with two thirds of its batch across. Another program then takes some of the disk."""
         size = 60 * MIB

@@ -53,6 +53,23 @@ class BankLoop : public TwoBanks {
   std::vector<Task> posted_;
 };
 
+TEST(IdleParts, OnlyTheSmallestThatAreEnoughGiveWayAndNeverTheAskers) {
+  custody::IdleParts parts;
+  custody::IdleParts::Seat asker(parts);
+  custody::IdleParts::Seat small(parts);
+  custody::IdleParts::Seat large(parts);
+  const auto must_go = [&] { return std::tuple(asker.offer(10), small.offer(20), large.offer(50)); };
+  must_go();
+  asker.ask_for(71);
+  EXPECT_EQ(must_go(), std::tuple(false, false, false));
+  asker.ask_for(10);
+  small.ask_for(10);
+  EXPECT_EQ(must_go(), std::tuple(false, true, false));
+  small.offer(0);
+  asker.ask_for(10);
+  EXPECT_EQ(must_go(), std::tuple(false, false, true));
+}
+
 class SeveralLoops : public ::testing::Test {
  protected:
   void start(size_t count, const custody::Options& options, TwoBanks::Bank TwoBanks::*side) {

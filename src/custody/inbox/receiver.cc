@@ -17,6 +17,8 @@ constexpr Duration kLongestKeptForSender = 366 * 24h;
 constexpr int kMarkRepeats = 2;
 /// A part whose sender has gone should not hold its room for ever.
 constexpr Duration kPartLife = 24h;
+/// Nor against a batch that needs it, for longer than a stream takes to start again.
+constexpr Duration kPartPatience = 10s;
 
 }  // namespace
 
@@ -169,6 +171,7 @@ void Receiver::retry_if_full() {
 void Receiver::tick() {
   if (book_.part() && !link_ && context_.runtime.now() > last_data_at_ + kPartLife) book_.drop_part();
   retry_if_full();
+  share_out_parts_room();
   if (link_ && link_->label_format) follow_label_format();
   // A status may be lost.
   if (!awaiting_echo_.empty() || (link_ && sender_lacks_turn())) owe_status(Urgency::kUrgent);
@@ -183,6 +186,20 @@ void Receiver::tick() {
   // The sender refuses what could never fit here, so it must learn when much less does.
   if (progress_ && largest_batch(context_, Side::kInbox).now < progress_->largest_batch.now / 16 * 15) {
     owe_status(Urgency::kUnasked);
+  }
+}
+
+void Receiver::share_out_parts_room() {
+  const bool is_stalled = link_ && link_->reader.full();
+  const bool is_idle = book_.part() && (is_stalled || context_.runtime.now() > last_data_at_ + kPartPatience);
+  const uint64_t admitted = link_ ? link_->reader.admitted_bytes() : 0;
+  if (idle_part_.offer(is_idle ? std::max(book_.part_bytes(), admitted) : 0)) {
+    abort("the part of a batch that had come must be sent again, since the disk is too full for it beside another");
+    book_.drop_part();
+    idle_part_.offer(0);
+    commit_timer_.set_within(0us);
+  } else if (const uint64_t lacking = is_stalled ? link_->reader.shortfall() : 0; lacking > 0) {
+    idle_part_.ask_for(lacking);
   }
 }
 

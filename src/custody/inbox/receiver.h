@@ -103,6 +103,8 @@ class Receiver : public protocol::StreamSink {
   [[nodiscard]] bool hurries_through(uint64_t seq) const {
     return seq > durable_ && (context_.is_instant(book_) || (hurried_seq_ > durable_ && hurried_seq_ <= seq));
   }
+  /// Drops its part if another inbox needs that room, or else asks the others for theirs.
+  void share_out_parts_room();
   void on_taken(const Status& taken);
   /// As `commit`, once the signatures have been seen to off the loop.
   void check_and_commit();
@@ -178,6 +180,7 @@ class Receiver : public protocol::StreamSink {
   std::deque<Cursor> checked_cursors_;
   Answerer answerer_;
   Instant last_data_at_;
+  IdleParts::Seat idle_part_{context_.budgets().idle_parts};
 
   /// By the number of the challenge that they wait for. One is open at a time.
   Waiters awaiting_echo_;

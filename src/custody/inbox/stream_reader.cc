@@ -89,6 +89,11 @@ void StreamReader::set_full(bool is_full) {
     context_.oversized_bytes = std::max(context_.oversized_bytes, batch_bytes_);
 }
 
+uint64_t StreamReader::shortfall() const {
+  if (!full_ || lacks_names_ || book_.collected() < book_.last()) return 0;
+  return disk_shortfall(context_, batch_bytes_, batch_bytes_left_ > 0 ? 0 : less(batch_bytes_, book_.part_bytes()));
+}
+
 bool StreamReader::read_record() {
   Pending pending;
   Record& record = pending.arrival.record;

@@ -24,6 +24,10 @@ class StreamReader {
   /// Whether it waits for room.
   [[nodiscard]] bool full() const { return full_; }
   [[nodiscard]] bool full_of_names() const { return full_ && lacks_names_; }
+  /// As `disk_shortfall`, if it waits for that with nothing to collect. Otherwise zero.
+  [[nodiscard]] uint64_t shortfall() const;
+  /// Of the batch that it is within, which has room for all of them. Zero between batches.
+  [[nodiscard]] uint64_t admitted_bytes() const { return batch_bytes_left_ > 0 ? batch_bytes_ : 0; }
 
  private:
   struct Pending {

@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "custody/room/idle_parts.h"
 #include "custody/room/oldest_copies.h"
 #include "custody/room/peers_disks.h"
 #include "protocol/shared_budget.h"
@@ -38,6 +39,7 @@ struct Budgets {
   /// As in `protocol::Demultiplexer`.
   protocol::SharedBudget parking{256 << 20, 0};
   PeersDisks peers_disks;
+  IdleParts idle_parts;
   /// When the next answer that carries names or bytes may go, to any peer.
   std::atomic<Instant> next_answer_at;
   /// Covers a check of room, the copies that give way, and the taking of that room.

@@ -211,6 +211,12 @@ Lack make_room(StoreContext& context, Book& book, uint64_t bytes, uint64_t count
   }
 }
 
+uint64_t disk_shortfall(const StoreContext& context, uint64_t bytes, uint64_t unpromised) {
+  if (unpromised > 0 && bytes > capacity(context) / 5 * 4) return 0;
+  return less(context.budgets().promised_bytes + unpromised + 1,
+              unfilled_room(context) + on_both_sides(context, &Totals::retained_bytes));
+}
+
 bool may_share(const StoreContext& context, const Book& book, uint64_t bytes) {
   const uint64_t own = book.bytes().used() - book.retained_bytes().used() + bytes;
   const uint64_t held = std::max(own, context.books->totals(Side::kOutbox).uncollected_bytes());

@@ -13,6 +13,10 @@ enum class Lack { kNothing, kDisk, kShare };
 /// Another loop's copies count as gone at once, and that loop is told to let go of them.
 Lack make_room(StoreContext& context, Book& book, uint64_t bytes, uint64_t counted, const Task& take);
 
+/// How much of the disk must come free, beyond the retained copies, before an empty inbox can take a batch of `bytes`,
+/// of which `unpromised` have no room yet. Zero if that would not let it in.
+uint64_t disk_shortfall(const StoreContext& context, uint64_t bytes, uint64_t unpromised);
+
 /// Tells the process's other loops what they need to know of these books.
 void publish_findings(Commons& commons);
 
