@@ -23,7 +23,6 @@ foreach(file ${files})
                                                            SKIP_RETURN_CODE 77)
   endforeach()
 endforeach()
-# These wait for two minutes, so they start first.
-set(longest cases_name_recovery.properties_do_not_stall_the_recovery_of_names
-            cases_slow_links.links_of_over_a_second_connect)
+# It waits for two minutes, so it starts first.
+set(longest cases_slow_links.links_of_over_a_second_connect)
 set_tests_properties(${longest} PROPERTIES COST 200)

@@ -1,5 +1,6 @@
 #include <boost/json.hpp>
 
+#include "custody/messages.h"
 #include "custody/namesakes.h"
 #include "custody/two_banks.h"
 
@@ -137,6 +138,30 @@ TEST_F(BatchProperties, OfTheLargestSizeSurviveLostDisksAndAreFoundInTheVault) {
     EXPECT_EQ(found->batches[0].batch.id, id);
     EXPECT_EQ(found->batches[0].place, place);
   }
+}
+
+// So many bytes are more than any peer may draw in an hour for names with no properties.
+TEST_F(BatchProperties, CountInWhatASenderMayDrawToRecoverItsNames) {
+  constexpr uint64_t kNames = 4500;
+  constexpr uint64_t kWantedBytes = 275'000'000;
+  for (Bank* bank : {&alpha, &beta}) {
+    bank->recent_names = 1024;
+    restart(*bank);
+  }
+  connect();
+  const Properties heavy{{"p", std::string(4080, 'x')}};
+  for (const std::string& id : numbered("x", kNames - 1))
+    start_put({.id = id, .properties = heavy}, {}, 0s, [](auto) {});
+  ASSERT_THAT(put_with("last", heavy), HasReceipt(kNames));
+  uint64_t drawn = 0;
+  const std::function<void()> ask = [&] {
+    beta->sink_for(kAlpha).on_question(encode(custody::NamesQuestion{0, kNames}), [&](const Bytes& answer) {
+      drawn += answer.size();
+      time.schedule(time.now(), ask);
+    });
+  };
+  ask();
+  EXPECT_TRUE(time.run_until([&] { return drawn >= kWantedBytes; }, 100s)) << drawn;
 }
 
 }  // namespace

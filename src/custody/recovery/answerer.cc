@@ -261,8 +261,17 @@ void Answerer::finish(Bytes answer) {
                             take_turn(next_answer_at_, kPeerAnswerBytesPerSecond), context_.runtime.now()}));
 }
 
+uint64_t Answerer::bytes_of_names() {
+  const History& chain = book_.chain();
+  if (const std::pair span(chain.base().seq, chain.archived()); std::exchange(measured_slices_, span) != span) {
+    slice_bytes_ = 0;
+    for (const Slice& slice : chain.slices()) slice_bytes_ += slice.bytes;
+  }
+  return std::max(kRoughLabelBytes * book_.names().used(), slice_bytes_ + chain.recent_detail_bytes());
+}
+
 void Answerer::charge(uint64_t bytes) {
-  const uint64_t held = book_.bytes().used() + book_.vault().bytes() + kRoughLabelBytes * book_.names().used();
+  const uint64_t held = book_.bytes().used() + book_.vault().bytes() + bytes_of_names();
   const double allowance = std::max(kLeastAllowanceBytes, kTimesInPeriod * held);
   paid_at_ =
       std::max(paid_at_, context_.runtime.now()) + from_seconds(to_seconds(kAllowancePeriod) * bytes / allowance);

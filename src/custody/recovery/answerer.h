@@ -53,6 +53,8 @@ class Answerer {
   void read(std::vector<Chunk> chunks, Task done);
   void finish(Bytes answer);
   [[nodiscard]] bool is_overdrawn() const;
+  /// With their properties.
+  uint64_t bytes_of_names();
   void charge(uint64_t bytes);
 
   StoreContext& context_;
@@ -68,6 +70,9 @@ class Answerer {
   std::vector<Chunk> chunks_;
   /// When all that the peer has drawn will have been paid for.
   Instant paid_at_;
+  /// Of the slices that hold the names between these two numbers.
+  uint64_t slice_bytes_ = 0;
+  std::pair<uint64_t, uint64_t> measured_slices_;
   std::atomic<Instant> next_answer_at_;
   Recall recall_;
   Bytes ready_;
