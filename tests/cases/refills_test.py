@@ -32,7 +32,6 @@ class RefillsTest(CaseTest):
 
         self.assertTrue(within(30, lambda: not any(to_fetch())), f"the file is not made good: {to_fetch()}")
 
-    @known_bug("the refill crawls")
     def test_a_void_batch_does_not_slow_the_refill(self) -> None:
         """With a session the other way, these 100 MB should come back in a second or so."""
         mesh = self.mesh(terms=STOPPABLE).start()

@@ -116,11 +116,14 @@ StreamWriter* Answerer::returner() const {
 
 std::optional<Answerer::Returned> Answerer::take_recalled(uint64_t seq) {
   seq = std::min({seq - 1, recall_.last, durable_});
-  if (seq < recall_.first || seq <= book_.collected() || is_overdrawn()) return std::nullopt;
-  const EntryPtr entry = with_bytes(seq);
-  if (!entry) return std::nullopt;
-  charge(entry->label.bytes + kRoughLabelBytes);
-  return Returned{{seq, entry->label.bytes}, entry->payload};
+  const uint64_t floor = std::max({less(recall_.first, 1), book_.collected(), less(seq, kMostSkippedInRecall + 1)});
+  for (; seq > floor && !is_overdrawn(); --seq) {
+    const EntryPtr entry = with_bytes(seq);
+    charge((entry ? entry->label.bytes : 0) + kRoughLabelBytes);
+    if (entry && entry->label.bytes > 0) return Returned{{seq, entry->label.bytes}, entry->payload};
+    recall_.last = seq - 1;
+  }
+  return std::nullopt;
 }
 
 bool Answerer::is_overdrawn() const { return paid_at_ > context_.runtime.now() + kAllowancePeriod; }

@@ -5,6 +5,9 @@
 
 namespace relaymesh::custody {
 
+/// So many batches in a row with no bytes to send back, such as stopped ones, do not end a recall.
+inline constexpr uint64_t kMostSkippedInRecall = 1024;
+
 /// Gives a sender that lost its disk its names and bytes back. A small question draws a large answer, which this bank
 /// reads from its disk and sends within its share of the links. So answers are paced, each peer
 /// has one in hand at a time, and in an hour it can draw only a few times what it has here.

@@ -1,6 +1,7 @@
 #include "custody/recovery/fetcher.h"
 
 #include "custody/outbox/damage_search.h"
+#include "custody/recovery/answerer.h"
 #include "custody/room/room.h"
 
 namespace relaymesh::custody {
@@ -47,19 +48,37 @@ Fetcher::Fetcher(StoreContext& context, OutboxBook& book, protocol::SendChannel&
   recall();
 }
 
+Fetcher::Gap Fetcher::latest_gap(uint64_t floor) {
+  while (latest_ > floor && !book_.lacks_bytes(latest_)) --latest_;
+  Gap gap{.first = latest_ + 1};
+  // Of the batches within it that are here, and would come in vain.
+  uint64_t wasted = 0;
+  for (uint64_t seq = latest_; seq > floor && gap.bytes < kMostRecallBytes && latest_ - seq < kMostRecallBatches;
+       --seq) {
+    const uint64_t bytes = book_.chain().recent(seq).label.bytes;
+    if (book_.lacks_bytes(seq)) {
+      gap = {seq, gap.bytes + bytes};
+      continue;
+    }
+    if (!book_.is_stopped(seq)) wasted += bytes;
+    if (wasted > std::max(gap.bytes, kLeastRecallBytes) || gap.first - seq > kMostSkippedInRecall) break;
+  }
+  return gap;
+}
+
 void Fetcher::recall() {
   if (recall_is_open_ || (asked_all_ && !has_recalled_)) return;
   // Questions are left the batch that they have nearly finished.
   const uint64_t asked = cursor_.seq - (pieces_left_ * kFetchBytes > kLeastRecallBytes ? 1 : 0);
   const uint64_t floor = std::max({asked, book_.collected(), book_.chain().archived()});
-  while (latest_ > floor && !book_.lacks_bytes(latest_)) --latest_;
-  Recall wanted{.first = latest_ + 1, .last = latest_, .in_any_channel = !book_.channel().empty()};
-  uint64_t bytes = 0;
-  while (wanted.first - 1 > floor && book_.lacks_bytes(wanted.first - 1) && bytes < kMostRecallBytes &&
-         wanted.last + 1 - wanted.first < kMostRecallBatches) {
-    bytes += book_.chain().recent(--wanted.first).label.bytes;
+  Gap gap = latest_gap(floor);
+  // So are those too few to be worth a recall.
+  while (gap.bytes < kLeastRecallBytes && gap.bytes > 0) {
+    latest_ = gap.first - 1;
+    gap = latest_gap(floor);
   }
-  const bool recalls = bytes >= kLeastRecallBytes && reserve(book_.chain().recent(wanted.last));
+  const Recall wanted{.first = gap.first, .last = latest_, .in_any_channel = !book_.channel().empty()};
+  const bool recalls = gap.bytes > 0 && reserve(book_.chain().recent(wanted.last));
   if (!std::exchange(has_recalled_, recalls) && !recalls) return;
   recall_is_open_ = true;
   channel_.ask(encode(recalls ? wanted : Recall{}), 0, lifetime_.guard([this](ByteView) { recall_is_open_ = false; }));

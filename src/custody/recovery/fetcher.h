@@ -49,6 +49,15 @@ class Fetcher {
     std::optional<Buffer> bytes;
   };
 
+  /// The batches from `first` through `latest_`, of which the first and the last lack their bytes.
+  struct Gap {
+    uint64_t first = 0;
+    /// That are lacking.
+    uint64_t bytes = 0;
+  };
+
+  /// Lowers `latest_` to a batch after `floor` that lacks its bytes. It has no bytes if there is none.
+  Gap latest_gap(uint64_t floor);
   /// Each returns whether it asked.
   bool ask_next();
   bool ask_piece();
