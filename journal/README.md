@@ -1012,3 +1012,4 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`trace` showed yesterday's file with no warning while the hot folders were dead](bugs/trace-hides-stopped-folders.md)
 - [`trace` showed yesterday's file, with no word of what held up today's](bugs/trace-shows-yesterdays-file.md)
 - [`trace` told a limited token about other channels](bugs/trace-beyond-a-tokens-channels.md)
+- [Workers multiply a refilled file](bugs/workers-multiply-a-refilled-file.md)

@@ -3,13 +3,11 @@
 import os
 
 from channel import expiring_in, insist
-from known_bug import known_bug
 from plain_mesh import STOPPABLE, CaseTest, star
 from waiting import within
 
 
 class RefillsTest(CaseTest):
-    @known_bug("the file is not made good")
     def test_several_workers_fetch_a_file_for_many_peers_back_once(self) -> None:
         """The spool has room for two copies of it, and there are four workers."""
         peers = "bcde"

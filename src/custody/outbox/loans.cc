@@ -13,6 +13,15 @@ void Loans::offer(Offer offer) {
   size_after_pruning_ = offers_.size();
 }
 
+std::optional<Entry> Loans::borrow_or_offer(Offer offer) {
+  const std::lock_guard lock(mutex_);
+  const auto found = offers_.find({offer.to.channel, offer.label.id, offer.label.sha256});
+  if (found != offers_.end() && found->second.payload.lock() == offer.payload.lock()) return std::nullopt;
+  std::optional<Entry> lent = borrow(offer.to.channel, offer.label.id, offer.label.sha256);
+  if (!lent) this->offer(std::move(offer));
+  return lent;
+}
+
 std::optional<Entry> Loans::borrow(const std::string& channel, const std::string& id, const crypto::Digest& sha256) {
   const std::lock_guard lock(mutex_);
   const auto found = offers_.find({channel, id, sha256});

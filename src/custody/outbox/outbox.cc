@@ -46,12 +46,6 @@ Outcome<void> check_fits_disk(uint64_t bytes, const LargestBatch& largest, std::
 
 uint64_t key_of(std::string_view id) { return std::hash<std::string_view>()(id); }
 
-/// It follows from their place, so a store that lends bytes and one that borrows them need not agree on it.
-uint64_t new_sharing_key(const store::Payload& payload) {
-  const store::Extent& first = payload.extents().front();
-  return first.checksum ^ (first.segment << 32 | first.offset);
-}
-
 }  // namespace
 
 class Outbox::Incoming : public Upload {

@@ -1,6 +1,7 @@
 #include "custody/outbox/sender.h"
 
 #include "base/too_old.h"
+#include "custody/outbox/loans.h"
 
 namespace relaymesh::custody {
 namespace {
@@ -475,7 +476,7 @@ void Sender::append(Label label, store::PayloadPtr payload, std::optional<uint64
 void Sender::supply(uint64_t seq, store::PayloadPtr payload, std::shared_ptr<Reservation> room) {
   context_.store->when_durable(numbering_.guard([this, seq, payload = std::move(payload), room = std::move(room)] {
     if (context_.failed() || !book_.lacks_bytes(seq)) return;
-    const std::optional<Twin> twin = find_twin(context_, book_, seq);
+    const std::optional<Twin> twin = find_twin(context_, book_, seq, payload);
     if (!twin || std::ranges::equal(twin->payload->extents(), payload->extents())) return attach(seq, payload);
     const auto choose = [this, seq, payload, room, theirs = twin->payload](bool is_sound) {
       attach(seq, is_sound ? theirs : payload);
@@ -486,11 +487,14 @@ void Sender::supply(uint64_t seq, store::PayloadPtr payload, std::shared_ptr<Res
 
 void Sender::attach(uint64_t seq, const store::PayloadPtr& payload) {
   if (context_.failed() || !book_.lacks_bytes(seq)) return;
-  const std::optional<Twin> twin = find_twin(context_, book_, seq);
+  const std::optional<Twin> twin = find_twin(context_, book_, seq, payload);
   book_.attach(seq, payload);
   if (twin && std::ranges::equal(twin->payload->extents(), payload->extents())) {
-    const uint64_t key = twin->book->sharing_key(twin->seq).value_or(context_.runtime.random().next());
-    twin->book->share(twin->seq, key, twin->bytes);
+    uint64_t key = new_sharing_key(*payload);
+    if (twin->book != nullptr) {
+      key = twin->book->sharing_key(twin->seq).value_or(key);
+      twin->book->share(twin->seq, key, twin->bytes);
+    }
     book_.share(seq, key, twin->bytes);
   }
   fork_is_stale_ = true;

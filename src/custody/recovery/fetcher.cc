@@ -1,6 +1,7 @@
 #include "custody/recovery/fetcher.h"
 
 #include "custody/outbox/damage_search.h"
+#include "custody/outbox/loans.h"
 #include "custody/recovery/answerer.h"
 #include "custody/room/room.h"
 
@@ -18,22 +19,30 @@ constexpr uint64_t kMostRecallBatches = 100'000;
 
 }  // namespace
 
-std::optional<Twin> find_twin(StoreContext& context, const OutboxBook& book, uint64_t seq) {
+std::optional<Twin> find_twin(StoreContext& context, const OutboxBook& book, uint64_t seq,
+                              const store::PayloadPtr& fetched) {
   const EntryPtr entry = book.chain().at(seq).value_or(nullptr);
   // Bytes that this outbox cannot read may be the very ones that another has.
   if (!entry || entry->payload || entry->label.bytes < kLeastSharedBytes) return std::nullopt;
+  const Label& label = entry->label;
+  const auto twin_of = [&](OutboxBook* other, uint64_t found, const store::Payload& theirs) {
+    const std::shared_ptr<store::Payload> payload = context.store->new_payload();
+    for (const store::Extent& extent : theirs.extents()) payload->add(extent);
+    return Twin{other, found, label.bytes, payload};
+  };
   for (Book& other : context.books->all()) {
     if (other.side() != Side::kOutbox || other.key().with.channel != book.key().with.channel) continue;
     auto& outbox = static_cast<OutboxBook&>(other);
-    const std::optional<uint64_t> found = outbox.find(entry->label.id).value_or(std::nullopt);
+    const std::optional<uint64_t> found = outbox.find(label.id).value_or(std::nullopt);
     if (!found) continue;
-    const store::PayloadPtr theirs = outbox.bytes_to_share(*found, entry->label.sha256);
-    if (!theirs) continue;
-    const std::shared_ptr<store::Payload> payload = context.store->new_payload();
-    for (const store::Extent& extent : theirs->extents()) payload->add(extent);
-    return Twin{&outbox, *found, entry->label.bytes, payload};
+    if (const store::PayloadPtr theirs = outbox.bytes_to_share(*found, label.sha256))
+      return twin_of(&outbox, *found, *theirs);
   }
-  return std::nullopt;
+  if (!context.loans) return std::nullopt;
+  const std::optional<Entry> lent =
+      fetched ? context.loans->borrow_or_offer({context.store->seat().number, book.key().with, seq, label, fetched})
+              : context.loans->borrow(book.channel(), label.id, label.sha256);
+  return lent ? std::optional(twin_of(nullptr, 0, *lent->payload)) : std::nullopt;
 }
 
 Fetcher::Fetcher(StoreContext& context, OutboxBook& book, protocol::SendChannel& channel, Supply supply)

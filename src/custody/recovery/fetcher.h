@@ -8,14 +8,17 @@ namespace relaymesh::custody {
 
 /// Another outbox's batch with the same channel, id and bytes.
 struct Twin {
+  /// Null if it is in another store.
   OutboxBook* book = nullptr;
   uint64_t seq = 0;
   uint64_t bytes = 0;
   /// A new one, of the same chunks.
   store::PayloadPtr payload;
 };
-/// For a batch whose bytes this store has never had.
-std::optional<Twin> find_twin(StoreContext& context, const OutboxBook& book, uint64_t seq);
+/// For a batch whose bytes this store has never had. If it has no twin, the other stores are offered `fetched`, which
+/// is synced, and which the book then takes at once.
+std::optional<Twin> find_twin(StoreContext& context, const OutboxBook& book, uint64_t seq,
+                              const store::PayloadPtr& fetched = nullptr);
 
 /// Fetches back, over one channel, the uncollected batches that only the receiver holds, so that two copies exist
 /// again. They take room in the spool as any batch does. Questions bring the oldest, slowly but surely. If there is an
