@@ -211,6 +211,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A fast clock at one takeover blocks the next (open)](bugs/fast-clock-at-a-takeover-blocks-the-next.md)
 - [A fault that could not be avoided held a session on stripes, whatever they cost](bugs/stripes-whatever-they-cost.md)
 - [A follower that stays too slow leaves its shard with two copies (open)](bugs/slow-follower-leaves-two-copies.md)
+- [A forgotten void batch stops a restored sender for good](bugs/forgotten-void-stops-a-restored-sender.md)
 - [A full btrfs kept only the first new map (partly open)](bugs/spare-files-run-out-on-btrfs.md)
 - [A gateway aborts under a data limit of six times its memory](bugs/data-limit-counts-unused-heaps.md)
 - [A gateway that kept being paused never refused a broken cut (partly open)](bugs/paused-gateway-never-refuses.md)

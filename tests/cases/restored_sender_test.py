@@ -10,7 +10,6 @@ from waiting import within
 
 
 class RestoredSenderTest(CaseTest):
-    @known_bug("the restored sender takes no batch")
     def test_a_restored_sender_goes_on_though_its_peer_has_forgotten_a_void_batch(self) -> None:
         """The backup has that batch as pending, and the peer keeps no vault."""
         mesh = self.mesh(terms=STOPPABLE)

@@ -694,5 +694,78 @@ TEST(Rfc3339, TakesOffsetsAndFractionsAndNothingElse) {
     EXPECT_EQ(parsed(bad), "") << bad;
 }
 
+/// A backup has a void batch as pending, and the receiver has forgotten it.
+class ForgottenVoid : public Stopping {
+ protected:
+  ForgottenVoid() {
+    for (Bank* bank : {&alpha, &beta}) {
+      bank->options.retention = 1s;
+      bank->options.name_retention = 1min;
+      bank->options.receipt_retention = 0s;
+      restart(*bank);
+    }
+    connect();
+    put_all({"first"});
+    channel.reset();
+    EXPECT_THAT(put_expiring("void", -1s), IsNotYet());
+    EXPECT_THAT(put("stored", 0s), IsNotYet());
+  }
+  void deliver_and_forget() {
+    connect();
+    EXPECT_TRUE(collect(3));
+    time.run_for(2min);
+  }
+  void restore(const SimulatedDisk::Image& backup) {
+    restart(alpha, backup);
+    connect(10s);
+  }
+};
+
+TEST_F(ForgottenVoid, TheRestoredSenderForgetsItToo) {
+  const SimulatedDisk::Image backup = alpha.disk.snapshot();
+  deliver_and_forget();
+  restore(backup);
+  EXPECT_EQ(fate_of("stored"), Fate::kStored);
+  EXPECT_THAT(receipt("void"), IsRefused(kUnknownBatch));
+  EXPECT_EQ(alpha->outbox_stats(to_beta).forgotten_seq, 2);
+  EXPECT_THAT(put("next"), HasReceipt(4));
+}
+
+TEST_F(ForgottenVoid, TheRestoredSenderGoesOnIfTheReceiverIsAheadOfIt) {
+  const SimulatedDisk::Image backup = alpha.disk.snapshot();
+  connect();
+  put_all({"later"});
+  ASSERT_TRUE(collect(2));
+  time.run_for(2min);
+  restore(backup);
+  connect(10s);
+  EXPECT_THAT(put("next"), HasReceipt(5));
+  EXPECT_EQ(fate_of("later"), Fate::kStored);
+}
+
+TEST_F(ForgottenVoid, IsNotForgottenWithinTheSendersOwnRetention) {
+  const SimulatedDisk::Image backup = alpha.disk.snapshot();
+  deliver_and_forget();
+  alpha.options.name_retention = 1h;
+  restore(backup);
+  EXPECT_THAT(put("void", 0s), IsRefused(kCatchingUp));
+  time.run_for(1h);
+  connect(10s);
+  EXPECT_THAT(put("next"), HasReceipt(4));
+}
+
+TEST_F(ForgottenVoid, ABatchThatWasPutAfterItAndNeverSentIsInDoubt) {
+  const SimulatedDisk::Image earlier = alpha.disk.snapshot();
+  ASSERT_THAT(put({.id = "dependant", .after = "void"}, content("dependant"), 0s), IsNotYet());
+  const SimulatedDisk::Image backup = alpha.disk.snapshot();
+  restart(alpha, earlier);
+  deliver_and_forget();
+  restore(backup);
+  EXPECT_TRUE(alpha->outbox_stats(to_beta).forked);
+  EXPECT_EQ(beta->inbox_stats(from_alpha).last_seq, 3);
+  ASSERT_TRUE(resolve({}));
+  EXPECT_THAT(put("next"), HasReceipt(4));
+}
+
 }  // namespace
 }  // namespace relaymesh::testing

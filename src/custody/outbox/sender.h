@@ -140,6 +140,11 @@ class Sender : public protocol::StreamSource {
   /// Whether the book now has the fates that this genuine head stands for. If not, it asks for them.
   bool take_fates(const Progress& progress);
   void ask_for_stops(const Progress& progress, uint64_t after, StoppedRanges ranges);
+  /// By when it was accepted. A receiver cannot make this gateway forget a later id.
+  [[nodiscard]] bool is_past_retention(uint64_t seq) const;
+  /// Whether the receiver has stopped some pending batches before its oldest name, and they may be forgotten here too.
+  [[nodiscard]] bool hides_outcomes(const Checkpoint& oldest) const;
+  [[nodiscard]] std::string unknown_outcome_cause(uint64_t seq) const;
   /// Of all the pending batches through this one. False if the receiver had no right to stop one.
   Read<bool> set_fates(uint64_t through, const StoppedRanges& ranges);
   /// Whether this head may date the receipts that it gives. If it is later than a stored batch's expiry, the heads
@@ -246,6 +251,8 @@ class Sender : public protocol::StreamSource {
   MapStatus map_status_ = MapStatus::kOpen;
 
   bool caught_up_ = false;
+  /// As in `ChainComparison`, until the book has adopted the receiver's chain.
+  bool lacks_outcomes_ = false;
   uint64_t withheld_through_ = 0;
   ForkCount synced_forks_ = book_.forks();
   CollectorTurn synced_turn_ = book_.turn();

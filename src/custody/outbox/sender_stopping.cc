@@ -117,15 +117,34 @@ void Sender::ask_for_stops(const Progress& progress, uint64_t after, StoppedRang
     const uint64_t through = reader.varint(question.through);
     for (const StoppedRange& range : read_ranges(reader, question.after, through)) extend(ranges, range);
     if (!reader.ok() || through <= question.after) {
-      return abort(fmt::format(
-          "{} no longer knows whether batch {} was stopped, which this disk has as pending. Move this store aside",
-          book_.peer(), question.after + 1));
+      lacks_outcomes_ = is_past_retention(question.after + 1);
+      const std::string cause = unknown_outcome_cause(question.after + 1);
+      return lacks_outcomes_ ? reopen(cause) : abort(cause);
     }
     ask_for_stops(progress, through, std::move(ranges));
     take_progress();
   };
   link_->channel.ask(encode(question), std::min<size_t>(16 + 4 * (question.through - after), protocol::kMaxAnswerBytes),
                      answered);
+}
+
+bool Sender::is_past_retention(uint64_t seq) const {
+  const EntryPtr entry = book_.chain().has(seq) ? book_.chain().at(seq).value_or(nullptr) : nullptr;
+  const std::optional<SigningTime> accepted = entry ? entry->label.details.accepted_at : std::nullopt;
+  return accepted && *accepted <= signing_time(context_.runtime.wall_time() - context_.options.names_kept_for());
+}
+
+bool Sender::hides_outcomes(const Checkpoint& oldest) const {
+  if (oldest.seq <= book_.receipted() || oldest.seq > link_->progress.mark.seq || !is_past_retention(oldest.seq))
+    return false;
+  return book_.chain().stops(oldest.seq).value_or(oldest.stops) != oldest.stops;
+}
+
+std::string Sender::unknown_outcome_cause(uint64_t seq) const {
+  return fmt::format(
+      "{} no longer knows whether batch {} was stopped, which this disk has as pending. The session goes on without "
+      "that id once it is past batches.name_retention_seconds here",
+      book_.peer(), seq);
 }
 
 Read<bool> Sender::set_fates(uint64_t through, const StoppedRanges& ranges) {

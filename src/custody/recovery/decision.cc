@@ -32,7 +32,8 @@ RefillObstacle refill_obstacle(const ChainComparison& chains) {
 
 bool can_stream(const ChainComparison& chains) {
   return chains.kinship && !chains.kinship->differs && may_be_prefix(chains) &&
-         refill_obstacle(chains) == RefillObstacle::kNone && !chains.ours.lacks_bytes && !chains.ours.may_have_dropped;
+         refill_obstacle(chains) == RefillObstacle::kNone && !chains.ours.lacks_bytes &&
+         !chains.ours.may_have_dropped && !chains.ours.lacks_outcomes;
 }
 
 StepFromHead step_from_head(const ChainComparison& chains) {

@@ -32,6 +32,8 @@ struct ChainComparison {
     bool lacks_bytes = false;
     /// One of those may have been dropped since this disk was written.
     bool may_have_dropped = false;
+    /// The receiver has stopped some pending batches, and no longer knows which.
+    bool lacks_outcomes = false;
   };
   struct Theirs {
     uint64_t last = 0;

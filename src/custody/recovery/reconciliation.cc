@@ -124,11 +124,17 @@ void NameSurvey::finish(std::optional<History> theirs) {
   done(std::move(theirs));
 }
 
-Read<Reconciliation> Reconciliation::of(const OutboxBook& ours, History& theirs, uint64_t their_mark,
-                                        const Kinship& kinship) {
+Read<Reconciliation> Reconciliation::of(const OutboxBook& ours, History& theirs, const ChainComparison& chains) {
   Reconciliation reconciliation(ours, theirs);
-  RM_TRY(reconciliation.sort(their_mark, kinship));
+  reconciliation.lacks_outcomes_ = chains.ours.lacks_outcomes;
+  RM_TRY(reconciliation.sort(chains.theirs.collected, chains.kinship.value_or(Kinship{})));
   return reconciliation;
+}
+
+Read<bool> Reconciliation::follows_unknown_outcome(const Label& label) const {
+  if (!lacks_outcomes_) return false;
+  RM_ASSIGN(const uint64_t earlier, ours_.predecessor(label));
+  return earlier > ours_.receipted() && earlier <= theirs_.base().seq;
 }
 
 Read<void> Reconciliation::sort(uint64_t their_mark, const Kinship& kinship) {
@@ -154,7 +160,9 @@ Read<void> Reconciliation::sort(uint64_t their_mark, const Kinship& kinship) {
       continue;
     }
     const bool can_resend = entry.payload && !ours_.lacks_bytes(seq) && !named;
-    follows_a_lost_one = follows_a_lost_one || (!can_resend && !named);
+    RM_ASSIGN(const bool is_orphan, follows_unknown_outcome(entry.label));
+    has_orphans_ = has_orphans_ || is_orphan;
+    follows_a_lost_one = follows_a_lost_one || is_orphan || (!can_resend && !named);
     // With no agreement, it may be among the batches whose names the receiver has forgotten.
     leftovers_.push_back(
         {.seq = seq,
@@ -188,6 +196,9 @@ std::optional<Fork> Reconciliation::fork() const {
   } else if (unproven_) {
     fork.reason =
         "batches uncollected here are older than the receiver's oldest name, and its vault does not show them";
+  } else if (has_orphans_) {
+    fork.reason =
+        "a batch pending here was put after one that may have been stopped, and the receiver has forgotten that";
   } else if (agreed_ && ours_.next_without_bytes(*agreed_)) {
     fork.reason = "the bytes of a batch that is pending here cannot be read, or are gone. Send it again";
     fork.ends_if_sent_again = true;

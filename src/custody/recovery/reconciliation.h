@@ -60,7 +60,7 @@ class NameSurvey {
 /// Sorts the outbox's batches by what the receiver's chain says of them. Neither may change while this lives.
 class Reconciliation {
  public:
-  static Read<Reconciliation> of(const OutboxBook& ours, History& theirs, uint64_t their_mark, const Kinship& kinship);
+  static Read<Reconciliation> of(const OutboxBook& ours, History& theirs, const ChainComparison& chains);
 
   /// Whether the receiver's chain leaves out or contradicts a batch that has a receipt, or may leave out an uncollected
   /// one.
@@ -76,7 +76,7 @@ class Reconciliation {
 
   /// Whether `adopt` takes the receiver's history in place of the outbox's, and does not copy from it.
   [[nodiscard]] bool replaces() const {
-    return !agreed_ || theirs_.last() - *agreed_ > kMostNamesToCopy || uncollects_;
+    return !agreed_ || theirs_.last() - *agreed_ > kMostNamesToCopy || uncollects_ || lacks_outcomes_;
   }
   /// Rewrites the outbox as the receiver's chain, followed by the batches that are not in doubt and those that
   /// `resend` names. It may use up the receiver's history. Returns the last number that kept its meaning.
@@ -93,6 +93,8 @@ class Reconciliation {
 
   Reconciliation(const OutboxBook& ours, History& theirs) : ours_(ours), theirs_(theirs) {}
   Read<void> sort(uint64_t their_mark, const Kinship& kinship);
+  /// Whether the batch was put after one whose outcome neither gateway knows.
+  [[nodiscard]] Read<bool> follows_unknown_outcome(const Label& label) const;
 
   const OutboxBook& ours_;
   History& theirs_;
@@ -102,6 +104,10 @@ class Reconciliation {
   bool unproven_ = false;
   /// The outbox would lose its mark, and have batches as collected that the receiver no longer signs for.
   bool uncollects_ = false;
+  /// As in `ChainComparison`. The outbox can then go on only from the receiver's oldest name.
+  bool lacks_outcomes_ = false;
+  /// Some leftover follows an unknown outcome.
+  bool has_orphans_ = false;
   bool hides_names_ = false;
   std::vector<Leftover> leftovers_;
   /// Our bytes of batches that the receiver has too, by its numbers.

@@ -107,7 +107,8 @@ ChainComparison Sender::comparison() const {
                    .last = book_.last(),
                    .can_restore_mark = head.seq < book_.collected() && has_mark(),
                    .lacks_bytes = book_.next_without_bytes(head.seq).has_value(),
-                   .may_have_dropped = book_.has_missed_fork() && book_.last() > std::max(head.seq, book_.collected())},
+                   .may_have_dropped = book_.has_missed_fork() && book_.last() > std::max(head.seq, book_.collected()),
+                   .lacks_outcomes = lacks_outcomes_},
           .theirs = {.last = head.seq,
                      .collected = link_->progress.mark.seq,
                      .is_empty = head == context_.books->start_of(book_.key()).head(),
@@ -189,7 +190,8 @@ void Sender::ask_for_old_heads() {
                         [this](const std::optional<History>& theirs) {
                           link_->survey.reset();
                           enter(Phase::kDeciding);
-                          if (theirs) note_old_heads(*theirs);
+                          lacks_outcomes_ = theirs && hides_outcomes(theirs->base());
+                          if (theirs && !lacks_outcomes_) note_old_heads(*theirs);
                           follow_comparison();
                         });
 }
@@ -237,12 +239,16 @@ void Sender::survey(uint64_t after) {
         if (!theirs || theirs->end().head() != link_->head.head) {
           return abort("the receiver's names do not lead to its head");
         }
+        if (lacks_outcomes_ && theirs->base().seq <= book_.last() && !hides_outcomes(theirs->base())) {
+          lacks_outcomes_ = false;
+          return abort(unknown_outcome_cause(book_.receipted() + 1));
+        }
         reconcile(std::move(*theirs), is_whole);
       });
 }
 
 Read<Reconciliation> Sender::compare_with(History& theirs) const {
-  return Reconciliation::of(book_, theirs, link_->progress.mark.seq, link_->kinship.value_or(Kinship{}));
+  return Reconciliation::of(book_, theirs, comparison());
 }
 
 void Sender::reconcile(History theirs, bool is_whole) {
@@ -460,6 +466,7 @@ void Sender::adopt(const Reconciliation& reconciliation, const std::set<std::str
         std::min(sent->time, std::chrono::floor<SigningTime::duration>(context_.runtime.wall_time()));
   }
   link_->kinship.emplace();
+  lacks_outcomes_ = false;
   numbering_.renew();
   unsynced_withdrawals_.clear();
   renumbered_through_ = book_.last();
