@@ -233,6 +233,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A slow route that a session cannot avoid sheds its surplus, or slows it (open)](bugs/unavoidable-slow-route.md)
 - [A starved mesh that lost nothing resent whole windows](bugs/starved-mesh-passes-the-bill.md)
 - [A void batch slows a sender's refill](bugs/void-batch-slows-a-refill.md)
+- [A wiped sender says that nothing was sent of a delivered batch](bugs/wiped-sender-says-nothing-was-sent.md)
 - [An importer's leftover in the inbox stopped collection](bugs/leftover-stops-collection.md)
 - [An overloaded mesh stalls sessions, slows them and doubts sound routes (open)](bugs/overload-stalls-sessions.md)
 - [`clearing` thinned a surplus on a full machine](bugs/clearing-thins-a-surplus-on-a-full-machine.md)

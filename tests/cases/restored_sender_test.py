@@ -4,7 +4,6 @@ import shutil
 
 from channel import expiring_in
 from fixture import eventually
-from known_bug import known_bug
 from plain_mesh import STOPPABLE, CaseTest
 from waiting import within
 
@@ -33,7 +32,6 @@ class RestoredSenderTest(CaseTest):
         a.start()
         self.assertTrue(within(25, lambda: pay.put("next", wait=1).status == 200), "the restored sender takes no batch")
 
-    @known_bug("it says that nothing was sent")
     def test_a_sender_that_cannot_catch_up_denies_no_delivered_batch(self) -> None:
         """It has lost its disk, its relays are down, and the bank repeats a request whose answer it missed."""
         mesh = self.mesh().start()

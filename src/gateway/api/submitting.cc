@@ -83,9 +83,17 @@ std::optional<Rejection> find_obstacle(const Call& call, const ChannelId& to, st
   if ((!is_infeasible && intake != Intake::kChecking) || gateway.custody(to).knows(to, id)) return std::nullopt;
   const protocol::SessionReport report = gateway.session(to.peer);
   const Cause cause = outbound_cause(gateway, report, to.name).value_or(cut_cause(gateway, report));
-  return Rejection{is_infeasible ? 422 : 503, is_infeasible ? "infeasible" : "checking_routes",
-                   fmt::format("{}. Nothing was sent: try again later, or {}", cause.what, cause.next_step),
-                   cut_view(gateway, report)};
+  const custody::OutboxStats outbox = gateway.custody(to).outbox_stats(to);
+  const std::string advice = fmt::format(
+      "{}. {}: try again later, or {}", cause.what,
+      outbox.catching_up ? "This request sent nothing, but this gateway has yet to learn whether an earlier one did"
+                         : "Nothing was sent",
+      cause.next_step);
+  if (!is_infeasible) return Rejection{503, "checking_routes", advice, cut_view(gateway, report)};
+  // A disk that has never met the peer may stand in for a lost one, and relays that have failed keep it from asking.
+  const bool may_be_lost = outbox.catching_up && outbox.previous_epoch.empty() && outbox.last_seq == 0;
+  if (may_be_lost && report.cut_has_failed) return Rejection{503, "catching_up", advice, cut_view(gateway, report)};
+  return Rejection{422, "infeasible", advice, cut_view(gateway, report)};
 }
 
 void explain_refusal(const Call& call, const ChannelId& to, std::string_view id, const custody::Refusal& refusal,
