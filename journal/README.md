@@ -248,6 +248,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [One relay's false word of a backlog kept a dead neighbour from being named](bugs/false-backlog-hides-a-dead-relay.md)
 - [Open: a sender's old backup forks if its peer keeps no receipts](bugs/old-backup-forks-without-vault.md)
 - [Plans far above the optimum on tight maps](bugs/plan-far-above-optimum.md)
+- [Properties count against neither the spool nor the inbox](bugs/properties-escape-the-quotas.md)
 - [Properties stall the recovery of a sender's names](bugs/properties-stall-a-recovery.md)
 - [Random loss together with jitter slows a link of 200 Mbit/s to 0.2 (partly open)](bugs/loss-with-jitter-collapses-a-link.md)
 - [Receipts took over the promised 2 s to resume (partly open)](bugs/receipts-resume-late.md)

@@ -19,6 +19,7 @@ Book::Book(uint64_t number, BookKey key, History history, Writer& changes, Total
       changes_(changes),
       bytes_(totals.bytes),
       retained_bytes_(totals.retained_bytes),
+      extra_bytes_(totals.extra_bytes),
       names_(totals.names),
       padding_(totals.padding),
       retained_padding_(totals.retained_padding),
@@ -133,6 +134,7 @@ void Book::recount() {
   const Sums retained = history_.sums(expired(), collected());
   retained_.set(retained.held_bytes);
   retained_disk_bytes_ = retained.disk_bytes;
+  extra_.set(less(held.extra_bytes, retained.extra_bytes));
   count_padding();
   listed_.set(history_.size());
 }
@@ -173,6 +175,7 @@ void Book::append(Label label, store::PayloadPtr payload) {
   raise_label_format(history_.appended_format());
   write_append(changes_, entry);
   count_held(entry);
+  extra_.set(extra_.amount() + extra_bytes_of(entry.label.details.more.size()));
   listed_.set(history_.size());
 }
 
@@ -279,6 +282,7 @@ void Book::collect(uint64_t through, Duration at) {
   const Sums sums = history_.sums(collected(), through);
   retained_.set(retained_.amount() + sums.held_bytes);
   retained_disk_bytes_ += sums.disk_bytes;
+  extra_.set(less(extra_.amount(), sums.extra_bytes));
   count_padding();
   while (!collections_.empty() && collections_.back().at / 1s >= at / 1s) collections_.pop_back();
   collections_.push_back({through, at});

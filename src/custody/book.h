@@ -65,6 +65,8 @@ class Book {
   [[nodiscard]] const Share& bytes() const { return bytes_; }
   /// Those of the bytes that are collected.
   [[nodiscard]] const Share& retained_bytes() const { return retained_bytes_; }
+  /// As `extra_bytes_of`, of the batches that are not collected.
+  [[nodiscard]] const Share& extra_bytes() const { return extra_bytes_; }
   /// What the batches, and those that are collected, take of the disk beyond their own bytes.
   [[nodiscard]] const Share& padding() const { return padding_; }
   [[nodiscard]] const Share& retained_padding() const { return retained_padding_; }
@@ -72,6 +74,7 @@ class Book {
   [[nodiscard]] Duration retained_since() const;
   [[nodiscard]] const Share& names() const { return names_; }
   Share& bytes() { return bytes_; }
+  Share& extra_bytes() { return extra_bytes_; }
   Share& names() { return names_; }
   [[nodiscard]] const Vault& vault() const { return vault_; }
   Vault& vault() { return vault_; }
@@ -209,6 +212,7 @@ class Book {
   Writer& changes_;
   Share bytes_;
   Share retained_bytes_;
+  Share extra_bytes_;
   Share names_;
   Share padding_;
   Share retained_padding_;
@@ -216,6 +220,7 @@ class Book {
   // The history's part of those shares.
   Reservation held_{bytes_};
   Reservation retained_{retained_bytes_};
+  Reservation extra_{extra_bytes_};
   Reservation listed_{names_};
   uint64_t disk_bytes_ = 0;
   uint64_t retained_disk_bytes_ = 0;

@@ -347,8 +347,8 @@ class GatewayCustody : public Custody {
             .commits = store.commits(),
             .spool_names = {spool.names, options.max_names},
             .inbox_names = {inbox.names, options.max_names},
-            .spool_bytes = {spool.uncollected_bytes(), options.spool_bytes},
-            .inbox_bytes = {inbox.uncollected_bytes(), options.inbox_bytes}};
+            .spool_bytes = {spool.uncollected_bytes() + spool.extra_bytes, options.spool_bytes},
+            .inbox_bytes = {inbox.uncollected_bytes() + inbox.extra_bytes, options.inbox_bytes}};
   }
 
  private:

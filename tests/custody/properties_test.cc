@@ -164,5 +164,37 @@ TEST_F(BatchProperties, CountInWhatASenderMayDrawToRecoverItsNames) {
   EXPECT_TRUE(time.run_until([&] { return drawn >= kWantedBytes; }, 100s)) << drawn;
 }
 
+TEST_F(BatchProperties, CountAgainstTheSpoolUntilTheyAreCollected) {
+  alpha.options.spool_bytes = 100'000;
+  restart(alpha);
+  connect();
+  uint64_t accepted = 0;
+  const auto put_next = [&] { return put({.id = std::to_string(accepted), .properties = largest("x")}, {}); };
+  while (accepted < 100 && put_next()) ++accepted;
+  EXPECT_THAT(accepted, ::testing::AllOf(::testing::Gt(15), ::testing::Lt(25)));
+  const uint64_t used = alpha->disk_stats().spool_bytes.used;
+  restart(alpha);
+  connect();
+  EXPECT_EQ(alpha->disk_stats().spool_bytes.used, used);
+  EXPECT_THAT(put_next(), IsRefused(kSpoolFull));
+  for (uint64_t seq = 1; seq <= accepted; ++seq) ASSERT_TRUE(collect(seq));
+  time.run_for(1min);
+  EXPECT_EQ(alpha->disk_stats().spool_bytes.used, 0);
+  EXPECT_THAT(put_next(), HasReceipt(accepted + 1));
+}
+
+TEST_F(BatchProperties, CountAgainstTheInboxUntilTheyAreCollected) {
+  beta.options.inbox_bytes = 100'000;
+  restart(beta);
+  connect();
+  for (const std::string& id : numbered("x", 30)) ASSERT_TRUE(put({.id = id, .properties = largest(id)}, {}, 1s));
+  time.run_for(5s);
+  const custody::InboxStats inbox = beta->inbox_stats(kAlpha);
+  EXPECT_TRUE(inbox.full);
+  EXPECT_LT(inbox.last_seq, 25);
+  ASSERT_TRUE(collect(inbox.last_seq));
+  EXPECT_THAT(receipt("x30"), HasReceipt(30));
+}
+
 }  // namespace
 }  // namespace relaymesh::testing

@@ -9,6 +9,7 @@ void add_sums(Sums& sums, const Chain& chain, uint64_t after, uint64_t through) 
   for (uint64_t seq = std::max(after, chain.base().seq) + 1; seq <= std::min(through, chain.last()); ++seq) {
     const Entry& entry = chain.at(seq);
     sums.bytes += entry.label.bytes;
+    sums.extra_bytes += extra_bytes_of(entry.label.details.more.size());
     if (!entry.payload) continue;
     sums.held_bytes += entry.label.bytes;
     sums.disk_bytes += store::disk_bytes_of(entry.payload->extents());
@@ -154,8 +155,11 @@ Sums History::sums(uint64_t after, uint64_t through) const {
       sums.bytes += page->sums.bytes;
       sums.held_bytes += page->sums.held_bytes;
       sums.disk_bytes += page->sums.disk_bytes;
+      sums.extra_bytes += page->sums.extra_bytes;
     } else if (const auto loaded = load(*page)) {
+      const uint64_t extra_before = sums.extra_bytes;
       add_sums(sums, (*loaded)->chain, after, std::min(through, page->last()));
+      if (page->sums.extra_bytes == 0) sums.extra_bytes = extra_before;
     }
   }
   add_sums(sums, recent_, after, through);

@@ -14,6 +14,7 @@ constexpr size_t kEnoughSliceBytes = 1024 * 1024;
 /// Only long properties fill so many, and they must not make the cached pages large.
 constexpr size_t kEnoughPageBytes = 128 * 1024;
 constexpr size_t kCachedPages = 256;
+constexpr uint64_t kExtraBytesTag = 1;
 
 void add_ranges(Extents& ranges, std::span<const store::Extent> extents) {
   for (const store::Extent& extent : extents) {
@@ -34,6 +35,8 @@ void write_summary(Writer& writer, const PageSummary& page) {
   write_list(writer, page.ranges, [](Writer& out, const store::Extent& range) {
     out.varint(range.segment).varint(range.offset).varint(range.size);
   });
+  if (info.sums.extra_bytes > 0)
+    write_extension(writer, kExtraBytesTag, [&](Writer& value) { value.varint(info.sums.extra_bytes); });
 }
 
 PageSummary read_summary(Reader& reader) {
@@ -55,6 +58,9 @@ PageSummary read_summary(Reader& reader) {
     return range;
   });
   page.info.sums.disk_bytes = store::disk_bytes_of(page.ranges);
+  read_extensions(reader, [&](uint64_t tag, Reader& value) {
+    if (tag == kExtraBytesTag) page.info.sums.extra_bytes = value.varint();
+  });
   return page;
 }
 
@@ -130,6 +136,7 @@ Draft draft_slice(const Chain& chain, const std::deque<SignedHead>& heads, uint6
       write_entry(pages, chain.at(seq + 1));
       page.keys.push_back(IdIndex::key_of(label.id));
       sums.bytes += label.bytes;
+      sums.extra_bytes += extra_bytes_of(label.details.more.size());
       if (!payload) continue;
       sums.held_bytes += label.bytes;
       add_ranges(page.ranges, payload->extents());
@@ -166,7 +173,6 @@ std::optional<std::vector<PageSummary>> parse_summary(ByteView summary) {
   while (reader.remaining() > 0) {
     Reader fields(reader.blob(reader.remaining()));
     pages.push_back(read_summary(fields));
-    skip_extensions(fields);
     reader.require(fields.ok());
   }
   if (!reader.ok()) return std::nullopt;

@@ -61,7 +61,16 @@ struct Sums {
   uint64_t held_bytes = 0;
   /// What those take of the disk.
   uint64_t disk_bytes = 0;
+  /// As `extra_bytes_of`. A page that release 0.7.0 or earlier wrote counts none.
+  uint64_t extra_bytes = 0;
 };
+
+/// What a batch's properties take beyond a name's own room, which the limit on names bounds. They count with its bytes
+/// until it is collected.
+inline uint64_t extra_bytes_of(size_t detail_bytes) {
+  constexpr size_t kIncludedBytes = 256;
+  return detail_bytes - std::min(detail_bytes, kIncludedBytes);
+}
 
 /// What stays in memory of a page.
 struct PageInfo {

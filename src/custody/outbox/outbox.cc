@@ -44,6 +44,15 @@ Outcome<void> check_fits_disk(uint64_t bytes, const LargestBatch& largest, std::
                 largest.ever);
 }
 
+/// About what `extra_bytes_of` will be.
+uint64_t extra_bytes_for(const Submission& submission) {
+  size_t bytes = 0;
+  for (const Properties* some : {&submission.properties, &submission.incidental}) {
+    for (const auto& [name, value] : *some) bytes += name.size() + value.size();
+  }
+  return extra_bytes_of(bytes);
+}
+
 uint64_t key_of(std::string_view id) { return std::hash<std::string_view>()(id); }
 
 }  // namespace
@@ -55,6 +64,7 @@ class Outbox::Incoming : public Upload {
       : outbox(outbox),
         submission(std::move(submission)),
         room(outbox.book_.bytes()),
+        extra_room(outbox.book_.extra_bytes()),
         intake(outbox.context_, keep, [this] { advance(); }) {
     outbox.arriving_[this->submission.id].push_back(this);
   }
@@ -124,6 +134,8 @@ class Outbox::Incoming : public Upload {
   Outbox& outbox;
   Submission submission;
   Reservation room;
+  /// For its properties, which count against other batches alone, or the largest batch could have none.
+  Reservation extra_room;
   Intake intake;
   /// Set if its bytes are another outbox's.
   std::optional<uint64_t> sharing_key;
@@ -308,8 +320,10 @@ bool Outbox::mends_fork(std::string_view id, uint64_t bytes) const {
 
 Outcome<void> Outbox::reserve(Incoming& incoming, uint64_t bytes) {
   RM_TRY(check_disks(bytes, !knows(incoming.submission.id)));
+  incoming.extra_room.set(0);
   const Task take = [&incoming, bytes] {
     incoming.room.set(bytes);
+    incoming.extra_room.set(extra_bytes_for(incoming.submission));
     incoming.intake.expect(bytes);
   };
   Lack lack = Lack::kNothing;
@@ -501,10 +515,12 @@ bool Outbox::submit_run(std::span<const WholeBatch> batches, const Deadline& dea
   puts.reserve(batches.size());
   boost::unordered_flat_set<std::string_view, std::hash<std::string_view>> ids(batches.size());
   uint64_t bytes = 0;
+  uint64_t extra_bytes = 0;
   for (const WholeBatch& batch : batches) {
     std::optional<Label> label = label_in_run(batch);
     if (!label || !ids.insert(batch.submission.id).second) return false;
     bytes += label->bytes;
+    extra_bytes += extra_bytes_of(label->details.more.size());
     puts.push_back({std::move(*label), true});
   }
   Reservation room(book_.bytes());
@@ -515,7 +531,8 @@ bool Outbox::submit_run(std::span<const WholeBatch> batches, const Deadline& dea
   };
   const uint64_t longest = std::ranges::max(puts, {}, [](const Put& put) { return put.label.bytes; }).label.bytes;
   if (!check_size({}, longest) || !check_disks(bytes, true) ||
-      make_room(context_, book_, bytes, 0, take) != Lack::kNothing || !make_headroom(context_) || !promise.obtain())
+      make_room(context_, book_, bytes + extra_bytes, 0, take) != Lack::kNothing || !make_headroom(context_) ||
+      !promise.obtain())
     return false;
   for (size_t place = 0; place < batches.size(); ++place) {
     const auto& [submission, content, sums] = batches[place];
@@ -547,6 +564,7 @@ void Outbox::place(Incoming& incoming) {
   submitted_.erase(&incoming);
   if (waits && turning_away_) return incoming.reply(refuse_spool_full(book_.label()));
   const bool is_new = !knows(id);
+  incoming.extra_room.set(0);
   Outcome<Label> label = number(incoming);
   incoming.failure = label || (!is_new && label.error().code != Code::kIdConflict) ? "" : label.error().message;
   if (!label) return incoming.reply(tl::unexpected(label.error()));

@@ -118,7 +118,8 @@ EntryPtr Fetcher::lacking(uint64_t seq) const {
 std::shared_ptr<Reservation> Fetcher::reserve(const Entry& entry) {
   const uint64_t bytes = entry.label.bytes;
   auto room = std::make_shared<Reservation>(book_.bytes());
-  return make_room(context_, book_, bytes, 0, [&] { room->set(bytes); }) == Lack::kNothing ? room : nullptr;
+  const Task take = [&] { room->set(bytes); };
+  return make_room(context_, book_, bytes, 0, take, Arrival::kFetchedBack) == Lack::kNothing ? room : nullptr;
 }
 
 bool Fetcher::ask_next() {

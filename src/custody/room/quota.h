@@ -12,6 +12,7 @@ constexpr uint64_t less(uint64_t amount, uint64_t part) { return amount > part ?
 struct Totals {
   std::atomic<uint64_t> bytes = 0;
   std::atomic<uint64_t> retained_bytes = 0;
+  std::atomic<uint64_t> extra_bytes = 0;
   std::atomic<uint64_t> names = 0;
   std::atomic<uint64_t> padding = 0;
   std::atomic<uint64_t> retained_padding = 0;

@@ -119,7 +119,8 @@ Held held_on(const StoreContext& context, Side side, bool without_retained) {
   return {totals.uncollected_bytes(), less(totals.padding, totals.retained_padding)};
 }
 
-Lack find_lack(const StoreContext& context, const Book& book, uint64_t bytes, uint64_t counted, bool without_retained) {
+Lack find_lack(const StoreContext& context, const Book& book, uint64_t bytes, uint64_t counted, Arrival arrival,
+               bool without_retained) {
   const uint64_t used = book.bytes().used() - counted - (without_retained ? book.retained_bytes().used() : 0);
   const Held side = held_on(context, book.side(), without_retained);
   const Held opposite = held_on(context, book.side() == Side::kInbox ? Side::kOutbox : Side::kInbox, without_retained);
@@ -128,19 +129,23 @@ Lack find_lack(const StoreContext& context, const Book& book, uint64_t bytes, ui
   const uint64_t free = less(disk, total + side.padding + opposite.bytes + opposite.padding);
   if (bytes >= free) return Lack::kDisk;
   const bool is_inbox = book.side() == Side::kInbox;
-  // An empty inbox takes a batch whatever its limit, or a large one would stop its session for good.
-  if (is_inbox && used == 0) return bytes <= disk / 5 * 4 ? Lack::kNothing : Lack::kShare;
+  const uint64_t limit = is_inbox ? context.options.inbox_bytes : context.options.spool_bytes;
+  const uint64_t extra = arrival == Arrival::kNew ? book.extra_bytes().used() : 0;
+  // An empty inbox takes a batch whatever its limit, or a large one would stop its session for good. A few stopped
+  // batches leave it empty.
+  if (is_inbox && used == 0 && extra <= limit / 16) return bytes <= disk / 5 * 4 ? Lack::kNothing : Lack::kShare;
 
   const bool may_take_all = used == 0 && !spool_is_shared(context);
   const uint64_t in_other_channels = held_by_other_channels(context, book);
-  const auto fits = [&](uint64_t own, uint64_t all, uint64_t limit, std::optional<uint64_t> beside = std::nullopt) {
+  const auto fits = [&](uint64_t own, uint64_t all, uint64_t most, std::optional<uint64_t> beside = std::nullopt) {
     const uint64_t kept = kept_for_other_peers(in_other_channels, beside.value_or(less(all, own)));
-    return may_take_all ? all + bytes <= limit : Share::leaves_a_fifth(own, all + kept, bytes, limit);
+    return may_take_all ? all + bytes <= most : Share::leaves_a_fifth(own, all + kept, bytes, most);
   };
   const uint64_t on_disk = used + book.padding().used() - (without_retained ? book.retained_padding().used() : 0);
-  const uint64_t limit = is_inbox ? context.options.inbox_bytes : context.options.spool_bytes;
-  if (!fits(used, total, limit) && !(is_inbox && fits(used, less(total, large_first_batches(context, &book)), limit)) &&
-      !is_within_own_part(context, book.side(), used + bytes, limit))
+  const uint64_t own = used + extra;
+  const uint64_t all = total + (arrival == Arrival::kNew ? book.extra_bytes().total() : 0);
+  if (!fits(own, all, limit) && !(is_inbox && fits(own, less(all, large_first_batches(context, &book)), limit)) &&
+      !is_within_own_part(context, book.side(), own + bytes, limit))
     return Lack::kShare;
   if (!is_inbox && !fits(on_disk, total + side.padding, spool_capacity(context, disk))) return Lack::kShare;
   const uint64_t with_records = on_disk + kRecordBytes * (book.last() - book.collected());
@@ -189,16 +194,17 @@ void publish_findings(Commons& commons) {
   commons.publish(own);
 }
 
-Lack make_room(StoreContext& context, Book& book, uint64_t bytes, uint64_t counted, const Task& take) {
+Lack make_room(StoreContext& context, Book& book, uint64_t bytes, uint64_t counted, const Task& take, Arrival arrival) {
   Clearance clearance(context, less(bytes, counted) / 8 + 1);
   const std::lock_guard lock(context.budgets().admission);
   for (;;) {
-    const Lack lack = find_lack(context, book, bytes, counted, false);
+    const Lack lack = find_lack(context, book, bytes, counted, arrival, false);
     if (lack == Lack::kNothing) {
       take();
       return lack;
     }
-    if (const Lack anyway = find_lack(context, book, bytes, counted, true); anyway != Lack::kNothing) return anyway;
+    if (const Lack anyway = find_lack(context, book, bytes, counted, arrival, true); anyway != Lack::kNothing)
+      return anyway;
     if (book.side() == Side::kInbox && book.bytes().used() == counted + book.retained_bytes().used() &&
         book.retained_bytes().used() > 0 && bytes > context.options.inbox_bytes) {
       // Only its own emptiness lets this one in, so the others' copies would go for nothing.
@@ -218,8 +224,9 @@ uint64_t disk_shortfall(const StoreContext& context, uint64_t bytes, uint64_t un
 }
 
 bool may_share(const StoreContext& context, const Book& book, uint64_t bytes) {
-  const uint64_t own = book.bytes().used() - book.retained_bytes().used() + bytes;
-  const uint64_t held = std::max(own, context.books->totals(Side::kOutbox).uncollected_bytes());
+  const uint64_t own = book.bytes().used() - book.retained_bytes().used() + book.extra_bytes().used() + bytes;
+  const uint64_t held =
+      std::max(own, context.books->totals(Side::kOutbox).uncollected_bytes() + book.extra_bytes().total());
   const uint64_t total = held + kept_for_other_peers(held_by_other_channels(context, book), held - own);
   const uint64_t limit = context.options.spool_bytes;
   return (Share::leaves_a_fifth(own, total, 0, limit) || is_within_own_part(context, Side::kOutbox, own, limit)) &&

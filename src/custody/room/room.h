@@ -7,11 +7,14 @@
 namespace relaymesh::custody {
 
 enum class Lack { kNothing, kDisk, kShare };
+/// Properties keep out only new batches. Bytes that are fetched back did fit beside those that came before them.
+enum class Arrival : uint8_t { kNew, kFetchedBack };
 
 /// Makes room for a batch of `bytes`, of which the book's share already counts `counted`. If it cannot, it says why,
 /// and lets go of nothing. Otherwise it calls `take`, which reserves the room before another loop can see it as free.
 /// Another loop's copies count as gone at once, and that loop is told to let go of them.
-Lack make_room(StoreContext& context, Book& book, uint64_t bytes, uint64_t counted, const Task& take);
+Lack make_room(StoreContext& context, Book& book, uint64_t bytes, uint64_t counted, const Task& take,
+               Arrival arrival = Arrival::kNew);
 
 /// How much of the disk must come free, beyond the retained copies, before an empty inbox can take a batch of `bytes`,
 /// of which `unpromised` have no room yet. Zero if that would not let it in.
