@@ -19,7 +19,7 @@ def flip_a_bit(gateway: Node, content: bytes) -> None:
 
 
 class DamagedBacklogTest(CaseTest):
-    @known_bug("the backlog was loaded into memory")
+    @known_bug("the mending loaded the backlog")
     def test_one_bad_bit_does_not_load_the_backlog_behind_it(self) -> None:
         self.use_two_processors()
         mesh = self.mesh().start()
@@ -36,6 +36,8 @@ class DamagedBacklogTest(CaseTest):
         mesh["b"].start()
         awaited(lambda: to_b.state() == "forked" or to_b.look_up("report").status == 200, "the report had its turn")
         self.assertLess(a.memory_mib("VmHWM") - before, 150, "the backlog was loaded into memory")
+        to_b.submit("report", report)
+        self.assertLess(a.memory_mib("VmHWM") - before, 150, "the mending loaded the backlog")
 
     def test_a_resolution_does_not_say_that_it_resends_a_stopped_payment(self) -> None:
         mesh = self.mesh(terms=STOPPABLE).start()

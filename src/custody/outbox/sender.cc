@@ -503,7 +503,8 @@ void Sender::attach(uint64_t seq, const store::PayloadPtr& payload) {
   if (can_stream(comparison())) return start_stream();
   // The receiver has gone on without these batches, so they need new numbers.
   const auto is_lacking = [this](const Doubt& doubt) { return book_.lacks_bytes(doubt.batch.seq); };
-  if (fork_ && fork_->ends_if_sent_again && std::none_of(fork_->in_doubt.rbegin(), fork_->in_doubt.rend(), is_lacking))
+  if (fork_ && fork_->ends_if_sent_again && !is_listed_by_book(*fork_) &&
+      std::none_of(fork_->in_doubt.rbegin(), fork_->in_doubt.rend(), is_lacking))
     reconcile(std::move(*link_->theirs), true);
 }
 

@@ -233,6 +233,9 @@ class Sender : public protocol::StreamSource {
   void adopt_once_there_is_room(const Reconciliation& reconciliation, bool is_whole);
   void stop_after_survey(Fork fork, bool hides_names);
   void stop_at(Fork fork);
+  /// Such a fork keeps no list. The first pending batch that lacks its bytes is in doubt, and so are all after it.
+  static bool is_listed_by_book(const Fork& fork) { return fork.ends_if_sent_again && fork.in_doubt.empty(); }
+  [[nodiscard]] std::vector<Doubt> doubts_of(const Fork& fork, uint64_t after, size_t most) const;
   [[nodiscard]] Read<Fork> fork_of_unsigned_head() const;
   /// Nothing is dropped before the receiver has heard of that, so that it can warn an older disk of this sender's.
   void announce_resolution();

@@ -36,6 +36,13 @@ bool can_stream(const ChainComparison& chains) {
          !chains.ours.may_have_dropped && !chains.ours.lacks_outcomes;
 }
 
+bool lacks_only_pending_bytes(const ChainComparison& chains) {
+  ChainComparison mended = chains;
+  mended.ours.lacks_bytes = false;
+  return chains.ours.lacks_bytes && chains.theirs.is_on_our_chain && chains.theirs.last >= chains.ours.receipted &&
+         can_stream(mended);
+}
+
 StepFromHead step_from_head(const ChainComparison& chains) {
   using enum StepFromHead;
   const auto& [ours, theirs, kinship, has_asked] = chains;

@@ -70,6 +70,9 @@ RefillObstacle refill_obstacle(const ChainComparison& chains);
 /// Whether the receiver's head is on this chain, and all that it lacks can be sent. That may be a refill.
 bool can_stream(const ChainComparison& chains);
 
+/// Whether it could stream, if only the bank sent some pending batches again.
+bool lacks_only_pending_bytes(const ChainComparison& chains);
+
 enum class StepFromHead : uint8_t {
   kLookInVault,
   kAskForLink,

@@ -200,7 +200,7 @@ std::optional<Fork> Reconciliation::fork() const {
     fork.reason =
         "a batch pending here was put after one that may have been stopped, and the receiver has forgotten that";
   } else if (agreed_ && ours_.next_without_bytes(*agreed_)) {
-    fork.reason = "the bytes of a batch that is pending here cannot be read, or are gone. Send it again";
+    fork.reason = kSendItAgain;
     fork.ends_if_sent_again = true;
   } else if (agreed_) {
     fork.reason = "the receiver has other bytes under the names of batches that are pending here";

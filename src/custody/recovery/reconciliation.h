@@ -12,6 +12,9 @@
 
 namespace relaymesh::custody {
 
+inline constexpr std::string_view kSendItAgain =
+    "the bytes of a batch that is pending here cannot be read, or are gone. Send it again";
+
 /// Asks the receiver for its names in (after, through], many pages at a time. It archives those that are collected.
 class NameSurvey {
  public:

@@ -252,7 +252,14 @@ Read<Reconciliation> Sender::compare_with(History& theirs) const {
 }
 
 void Sender::reconcile(History theirs, bool is_whole) {
-  Read<Reconciliation> compared = compare_with(link_->theirs.emplace(std::move(theirs)));
+  link_->theirs.emplace(std::move(theirs));
+  // Only a stoppable channel has a bound on its backlog. The rest must not sort theirs, and have no need to.
+  if (book_.label_format() < kStoppableLabels && !link_->resolution && lacks_only_pending_bytes(comparison())) {
+    const uint64_t head = link_->head.head.seq;
+    return stop_at(
+        {.reason = std::string(kSendItAgain), .agreed_seq = head, .receiver_seq = head, .ends_if_sent_again = true});
+  }
+  Read<Reconciliation> compared = compare_with(*link_->theirs);
   if (!compared) return;
   Reconciliation& reconciliation = *compared;
   std::optional<Fork> fork = reconciliation.fork();
@@ -341,8 +348,8 @@ void Sender::stop_at(Fork fork) {
   ForkCount forks = book_.forks().joined(link_->head.forks.value_or(ForkCount{}));
   if (!fork_) ++forks.steps;
   book_.set_forked(true, forks);
-  book_.set_doubted_after(fork.in_doubt.empty() || fork.ends_by_itself ? book_.last()
-                                                                       : fork.in_doubt.front().batch.seq - 1);
+  const std::vector<Doubt> first = doubts_of(fork, 0, 1);
+  book_.set_doubted_after(first.empty() || fork.ends_by_itself ? book_.last() : first.front().batch.seq - 1);
   link_->has_forked = true;
   fork_ = std::move(fork);
   fork_is_stale_ = false;
@@ -356,18 +363,31 @@ std::optional<Fork> Sender::fork(uint64_t after, size_t most) const {
   if (!fork_) return forked() ? std::optional(stored_fork(after, most)) : std::nullopt;
   if (link_ && link_->kinship && awaits_only_old_batches(comparison()))
     return Fork{.reason = fork_->reason, .receiver_seq = fork_->receiver_seq, .ends_by_itself = true};
-  if (link_ && link_->theirs && (fork_is_stale_ || fork_expired_ != book_.expired())) {
+  if (link_ && link_->theirs && !is_listed_by_book(*fork_) && (fork_is_stale_ || fork_expired_ != book_.expired())) {
     fork_is_stale_ = false;
     fork_expired_ = book_.expired();
     const Read<Reconciliation> reconciliation = compare_with(*link_->theirs);
     if (std::optional<Fork> now = reconciliation ? reconciliation->fork() : std::nullopt)
       fork_->in_doubt = std::move(now->in_doubt);
   }
-  const std::vector<Doubt>& all = fork_->in_doubt;
-  const auto first = std::ranges::upper_bound(all, after, {}, [](const Doubt& doubt) { return doubt.batch.seq; });
-  return Fork{fork_->reason,         fork_->agreed_seq,
-              fork_->receiver_seq,   {first, first + std::min<size_t>(most, all.end() - first)},
+  return Fork{fork_->reason,         fork_->agreed_seq,        fork_->receiver_seq, doubts_of(*fork_, after, most),
               fork_->ends_by_itself, fork_->ends_if_sent_again};
+}
+
+std::vector<Doubt> Sender::doubts_of(const Fork& fork, uint64_t after, size_t most) const {
+  if (!is_listed_by_book(fork)) {
+    const std::vector<Doubt>& all = fork.in_doubt;
+    const auto first = std::ranges::upper_bound(all, after, {}, [](const Doubt& doubt) { return doubt.batch.seq; });
+    return {first, first + std::min<size_t>(most, all.end() - first)};
+  }
+  std::vector<Doubt> doubts;
+  uint64_t seq = std::max(after, book_.next_without_bytes(fork.agreed_seq).value_or(book_.last() + 1) - 1);
+  while (seq < book_.last() && doubts.size() < most) {
+    Read<BatchInfo> batch = book_.chain().info(++seq);
+    if (!batch) break;
+    doubts.push_back({.batch = std::move(*batch), .can_resend = !book_.lacks_bytes(seq)});
+  }
+  return doubts;
 }
 
 std::vector<std::string> Sender::perhaps_dropped(std::string_view id) const {

@@ -164,12 +164,20 @@ class FindingsWriter {
       findings_.warnings.push_back(
           fmt::format("a later upload {}, {:?}, is under way, and has not been accepted yet", way(), id));
     }
-    const auto is_named = [&](const custody::Doubt& one) { return sought_.matches(one.batch); };
     // Out of the map, an outbox gives its batches even if it has forked.
-    if (const auto fork = gateway_.custody(channel_).fork(channel_);
-        fork && std::ranges::any_of(fork->in_doubt, is_named)) {
+    if (is_in_doubt()) {
       findings_.lost = {Code::kForked, fmt::format("batch {:?} {} is in doubt", sought_.text, way())};
       findings_.lost_at = custody::SigningTime::max();
+    }
+  }
+
+  [[nodiscard]] bool is_in_doubt() const {
+    const auto is_named = [&](const custody::Doubt& one) { return sought_.matches(one.batch); };
+    for (uint64_t after = 0;;) {
+      const auto page = gateway_.custody(channel_).fork_page(channel_, after, custody::kMaxPageBatches);
+      if (!page || page->in_doubt.empty()) return false;
+      if (std::ranges::any_of(page->in_doubt, is_named)) return true;
+      after = page->in_doubt.back().batch.seq;
     }
   }
 
