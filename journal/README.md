@@ -542,6 +542,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A restored sender that had forked gave the receipt of an id's older use](bugs/forked-sender-gives-older-use-of-id.md)
 - [A restored sender took on its peer's shorter name retention](bugs/peer-setting-cuts-name-retention.md)
 - [A resumed or encoded upload got a receipt for other bytes](bugs/partial-put-is-delivered.md)
+- [A retired key returned under another id, unremarked](bugs/retired-key-returns-under-another-id.md)
 - [A revocation never spread once a request for it was dropped](bugs/revocation-never-spreads.md)
 - [A revoked certificate got in](bugs/revoked-certificate-gets-in.md)
 - [A running client never showed its renewed certificate](bugs/renewed-certificate-never-shown.md)

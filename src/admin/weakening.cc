@@ -91,8 +91,9 @@ std::optional<std::string> Weakening::doubt_about(const crypto::PublicKey& key, 
     const network::KeyStanding standing = after_.enrolment(other).standing(key);
     if (standing == network::KeyStanding::kAccepted) return "is ALSO " + name + "'s";
     if (standing == network::KeyStanding::kRevoked) return "was REVOKED as " + name + "'s";
-    // A relay may take a new id, and a bank that has left may too.
-    const bool is_renamed = after_.enrolment(other).has_left() &&
+    // A relay may take a new id, and a bank that has left may too, with a key that it held to the last.
+    const network::Enrolment& former = after_.enrolment(other);
+    const bool is_renamed = former.has_left() && std::ranges::count(former.parting_keys, key) > 0 &&
                             after_.network.is_relay(other) == after_.network.is_relay(holder) &&
                             (!before_.network.has(holder) || before_.enrolment(holder).has_left());
     if (!is_renamed) return "was " + name + "'s";

@@ -196,6 +196,20 @@ TEST_F(WeakerMap, AKeyThatWasWithdrawnStopsTheSigningOnItsReturn) {
   EXPECT_THAT(weaker(), HasSubstr("relay r6: key " + public_keys_["r5"] + " is added, and was REVOKED as r5's"));
 }
 
+TEST_F(WeakerMap, ANewIdHidesNoRetiredKey) {
+  const std::string lost = public_keys_["r5"];
+  const std::string fresh = to_hex(stranger.public_key());
+  edit(lost, lost + " " + fresh);
+  take();
+  edit(lost + " ", "");
+  take();
+  edit("r5,", "r6,");
+  edit(fresh, lost);
+  EXPECT_THAT(weaker(), HasSubstr("relay r6: key " + lost + " is added, and was r5's"));
+  edit(lost, fresh);
+  take();
+}
+
 TEST_F(WeakerMap, ANodeThatLeftReturnsWithoutLeaveOnlyWithTheKeysThatItHeldThen) {
   for (const std::string name : {"c", "r6"}) {
     const auto before = std::tuple(nodes_, enrolments_);
