@@ -123,10 +123,23 @@ std::string whereabouts(const network::Node& node) {
          (node.tags.empty() ? "" : ", tags " + listed(node.tags));
 }
 
-void compare_quorums(ChangeList& changes, const network::Lineage& before, const Map& after) {
+/// A map with no handover does not name its quorum. Null unless the signer's file has that as one that has ended, and
+/// it does not hand over in good order.
+const network::Quorum* replaced_founders(const Map& before, const Map& after) {
+  if (!before.lineage.empty()) return nullptr;
+  for (const auto& [last_version, quorum] : after.operator_keys.former) {
+    if (last_version < before.version || !quorum.is_met_by(before.approvals)) continue;
+    return !after.lineage.empty() && quorum.covers(after.lineage.founders) ? nullptr : &quorum;
+  }
+  return nullptr;
+}
+
+void compare_quorums(ChangeList& changes, const Map& previous, const Map& after) {
+  const network::Lineage& before = previous.lineage;
+  const network::Quorum* founders = replaced_founders(previous, after);
   const std::vector<network::Handover>& handovers = after.lineage.handovers;
   const bool hands_over = !handovers.empty() && handovers.back().version == after.version;
-  const bool starts_over = handovers.size() - (hands_over ? 1 : 0) < before.handovers.size();
+  const bool starts_over = founders != nullptr || handovers.size() - (hands_over ? 1 : 0) < before.handovers.size();
   if (starts_over)
     changes.add(Weight::kNotable,
                 "the operator: STARTS OVER, so only nodes whose operator_key_file has changed will take this map");
@@ -135,7 +148,7 @@ void compare_quorums(ChangeList& changes, const network::Lineage& before, const 
   const network::Quorum& next = handovers.empty() ? after.operator_keys.present : handovers.back().quorum;
   const network::Lineage& past = starts_over ? before : after.lineage;
   const size_t made = starts_over ? before.handovers.size() : handovers.size() - 1;
-  const network::Quorum& old = past.quorum(made);
+  const network::Quorum& old = founders != nullptr ? *founders : past.quorum(made);
   if (next.keys.empty()) return;
   const auto was_retired = [&](const crypto::PublicKey& key) {
     for (size_t earlier = 0; earlier < made; ++earlier) {
@@ -279,7 +292,7 @@ void compare_contracts(ChangeList& changes, const Network& before, const Network
 Changes compare_maps(const Map& before, const Map& after) {
   const Weakening weakening(before, after);
   ChangeList changes;
-  compare_quorums(changes, before.lineage, after);
+  compare_quorums(changes, before, after);
   for (size_t place = 0; place < after.enrolments.size(); ++place)
     compare_node(changes, weakening, static_cast<NodeId>(place), before, after);
   compare_sessions(changes, weakening, before.network, after.network);

@@ -252,6 +252,19 @@ TEST_F(WeakerMap, StartingOverWithFewerSignersStopsTheSigning) {
               HasSubstr("2 of 3 keys must sign -> 1 of 1"));
 }
 
+TEST_F(WeakerMap, SoDoesStartingOverFromTheQuorumThatFoundedTheMesh) {
+  const std::string founders = quorum_ + "threshold 2\n";
+  std::filesystem::remove(path("map"));
+  ASSERT_EQ(sign_next({"--operator-key", write("two.pub", founders)}).status, 0);
+  ASSERT_EQ(countersign("ben", {"--operator-key", path("two.pub")}).status, 0);
+  std::filesystem::rename(path("next"), path("map"));
+  const std::string alone = write("one.pub", public_keys_["ann"] + "\nuntil 1\n" + founders);
+  EXPECT_THAT(weaker({"--start-over", "--operator-key", alone}), HasSubstr("2 of 3 keys must sign -> 1 of 1"));
+  ASSERT_THAT(sign_next({"--start-over", "--operator-key", alone, "--accept-weaker"}).said, HasSubstr("STARTS OVER"));
+  std::filesystem::rename(path("next"), path("map"));
+  EXPECT_THAT(sign_next({"--operator-key", alone}).said, HasSubstr("would make 0 changes"));
+}
+
 TEST_F(WeakerMap, ASessionThatReturnsIsHeldToTheTermsThatItLastHad) {
   edit("a,b,10,1,carrier,full,eu,\n", "");
   take();
