@@ -283,6 +283,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - ["The group can lose any one site" was false](bugs/can-lose-a-site-is-false.md)
 - [A `422` came before a silence had lasted 10 s](bugs/forgery-counts-as-silence.md)
 - [A bundle hid a lost disk's receipts, and sealed a misspelt channel as empty](bugs/bundle-hides-what-it-lacks.md)
+- [A leftover overtook an earlier one in a stoppable channel](bugs/leftover-overtakes-in-a-stoppable-channel.md)
 - [A mesh that a quorum founded started over with one key, unremarked](bugs/founded-quorum-starts-over-unremarked.md)
 - [A `PUT` with no length was an empty batch](bugs/put-with-no-length.md)
 - [A `chmod -R` after a `cp -a` reordered marked files](bugs/chmod-after-cp-a-reorders.md)

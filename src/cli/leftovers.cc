@@ -355,8 +355,7 @@ Status send(const LeftoversOptions& options) {
   bool is_any_awaited = false;
   for (const Doubt& doubt : doubts) {
     if (!is_chosen(options, doubt)) {
-      // Only a stoppable channel keeps `After`, and its gateway then enforces that.
-      if (!doubt.has_number() && !doubt.details.stop_terms()) held_up_by.emplace(session_of(doubt), doubt.id);
+      if (!doubt.has_number() && !doubt.is_stopped) held_up_by.emplace(session_of(doubt), doubt.id);
       continue;
     }
     const auto earlier = held_up_by.find(session_of(doubt));

@@ -169,6 +169,19 @@ class LeftoversTest(MeshTest):
         relaymesh("leftovers", "drop", "b", "x", *self.options)
         self.assertIn("later to b: accepted", relaymesh("leftovers", "send", "b", "later", *self.options).stdout)
 
+    def test_so_does_one_of_a_stoppable_channel_unless_they_can_never_go(self) -> None:
+        """With `After-Outcome: any` it has kept no `After`, so no gateway could refuse it."""
+        answer = {"shards": [], "to": "b", "collected_through": 0, "batches": [], **BATCH, "state": "pending",
+                  "expires_at": "2109"}
+        for expiry, said in ((IN_2109, 'not sent: it follows "x"'), (IN_1970, "later to b: accepted")):
+            self.keep(True, answer, more_details=stop_terms(expiry))
+            index = self.file.with_name("index.json")
+            [first] = json.loads(index.read_text())
+            self.file.with_name("later").write_text("sound")
+            later = first | {"id": "later", "file": "later", "seq": 2, "more_details": stop_terms(IN_2109)}
+            index.write_text(json.dumps([first, later]))
+            self.assertIn(said, relaymesh("leftovers", "send", "b", "later", *self.options, check=False).stdout)
+
     def test_one_that_the_group_may_have_forgotten_or_dropped_goes_only_if_it_is_named(self) -> None:
         answer: dict[str, Any] = {"shards": [], "to": "b", "collected_through": 1, "forgotten_through": 1,
                                   "batches": [], **BATCH, "state": "pending", "lines": "", "may_lack_some": True}
