@@ -4,6 +4,7 @@
 #include "custody/inbox/collector_lease.h"
 #include "custody/two_banks.h"
 #include "store/segments.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -146,6 +147,24 @@ TEST_F(Stopping, ARefilledReceiptIsDatedBeforeItsExpiry) {
   for (uint64_t seq = 1; seq <= 10; ++seq) {
     const Receipt given = beta->proof(from_alpha, seq).value();
     EXPECT_LT(given.stored.time, given.details.expires_at()) << seq;
+  }
+}
+
+TEST_F(Stopping, ARefilledSendersReceiptIsDatedBeforeItsExpiryAtTheEndOfAPage) {
+  // Few such names fit in one answer.
+  const custody::Properties properties{{"text", std::string(4000, 'x')}};
+  const std::vector<std::string> ids = numbered("payment-", 60);
+  for (const std::string& id : ids) {
+    const auto expiry = custody::signing_time(time.wall_time() + 300ms);
+    ASSERT_EQ(value_of(put({.id = id, .properties = properties, .expires_at = expiry}, content(id))).fate(),
+              Fate::kStored);
+    time.run_for(60ms);
+  }
+  restart(alpha, {});
+  connect(15s);
+  for (const std::string& id : ids) {
+    const Receipt given = value_of(receipt(id));
+    EXPECT_LE(given.stored.time, given.details.expires_at()) << id;
   }
 }
 

@@ -54,8 +54,9 @@ Read<NamesAnswer> answer_from(const Names& chain, const Source& source, const st
   NamesAnswer answer;
   RM_ASSIGN(answer.start, checkpoint_of(chain, seq));
   RM_ASSIGN(SignedHead next, head_over(seq + 1));
-  // Of the stored batches since the last head in the answer. A later head must not date their receipts.
-  SigningTime first_expiry = SigningTime::max();
+  // Of the stored batches since the last head that was given. A later head must not date their receipts. Those of an
+  // earlier answer may rely on the first head here.
+  SigningTime first_expiry = seq > 0 ? SigningTime::min() : SigningTime::max();
   for (size_t bytes = kMaxRecordBytes; seq < std::min(question.through, chain.last());) {
     RM_ASSIGN(Label label, label_of(chain, ++seq));
     bytes += label.id.size() + label.name.size() + label.details.more.size() + kLabelBytesBesideNames;
