@@ -226,6 +226,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A member that has lost all its relays can be shown as up](bugs/member-without-relays-is-shown-as-up.md)
 - [A member that restarts while a site is lost waits for it (open)](bugs/restart-while-a-site-is-lost.md)
 - [A relay can use up the surplus unseen, with valid combinations (open)](bugs/repeated-combinations-go-unseen.md)
+- [A repeat that added an expiry was taken, and the expiry ignored](bugs/repeat-that-adds-an-expiry-is-ignored.md)
 - [A sender never learnt that its peer's group was upgraded](bugs/repeated-question-hides-an-upgrade.md)
 - [A session paid for a fault long after it had ended (partly open)](bugs/stripes-outlast-their-fault.md)
 - [A session that cannot avoid all its bad relays pays to avoid some (open)](bugs/lab-counts-on-an-avoidable-relay.md)

@@ -6,6 +6,6 @@
 
 **A wrong guess.** We first made upgraded members refuse to pass properties to an old owner. That is right, but the member that passes the request on can be old too.
 
-**Fix.** While a group has an old member and the channel has had no properties, a repeat is not compared by its properties or its expiry. Its answer shows that the batch has none, as an old gateway's would.
+**Fix.** While a group has an old member and the channel has had no properties, a repeat of [an earlier owner's batch](repeat-that-adds-an-expiry-is-ignored.md) is not compared by its properties or its expiry. Its answer shows that the batch has none, as an old gateway's would.
 
 **Test.** `BatchProperties.ThatAnOldOwnerMayHaveDroppedAreNoConflictOnARepeat`. No test forces that order of events on real processes.

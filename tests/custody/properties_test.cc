@@ -106,6 +106,10 @@ TEST_F(BatchProperties, ThatAnOldOwnerMayHaveDroppedAreNoConflictOnARepeat) {
   restart(alpha);
   connect();
   ASSERT_THAT(put_with("payment", {}), HasReceipt(1));
+  // This owner knows that it dropped none.
+  EXPECT_THAT(put_with("payment", {{"a", "b"}}), IsRefused(kIdConflict));
+  restart(alpha);
+  connect();
   EXPECT_THAT(put_with("payment", {{"a", "b"}}), HasReceipt(1));
   *format = custody::kNewestLabels;
   EXPECT_THAT(put_with("payment", {{"a", "b"}}), IsRefused(kIdConflict));

@@ -168,6 +168,27 @@ TEST_F(Stopping, ARefilledSendersReceiptIsDatedBeforeItsExpiryAtTheEndOfAPage) {
   }
 }
 
+TEST_F(Stopping, AMemberRefusesARepeatThatAddsAnExpiryThoughAnotherIsUnheard) {
+  alpha.options.label_format = [] { return custody::kDatedLabels; };
+  alpha.options.is_member = true;
+  restart(alpha);
+  connect();
+  ASSERT_THAT(put("payment"), HasReceipt(1));
+  EXPECT_THAT(put_expiring("payment", 1s), IsRefused(kIdConflict));
+}
+
+TEST_F(Stopping, TheNextOwnerRefusesARepeatThatAddsAnExpiryThoughAMemberIsUnheard) {
+  alpha.options.label_format = [] { return custody::kDatedLabels; };
+  alpha.options.is_member = true;
+  for (const char* id : {"payment", "later"}) {
+    restart(alpha);
+    connect();
+    put_all({id});
+  }
+  const Answer repeat = put_expiring("payment", 1s);
+  known_bug("it was taken", [&] { EXPECT_THAT(repeat, IsRefused(kIdConflict)) << "it was taken"; });
+}
+
 TEST_F(Stopping, IsRefusedInAChannelThatTheMapDoesNotMark) {
   in_channel = "";
   EXPECT_THAT(put_expiring("a", 1h), IsRefused(kInvalid));

@@ -615,9 +615,9 @@ Outcome<Label> Outbox::number(Incoming& incoming) {
   if (seq) {
     RM_TRY(check_same(*seq, label));
     // An old member may be passing on again the very request that an old owner stored without its details.
-    const bool may_be_stripped = context_.options.is_member &&
-                                 context_.options.label_format() < kLabelsWithProperties &&
-                                 book_.label_format() < kLabelsWithProperties;
+    const bool may_be_stripped =
+        context_.options.is_member && *seq <= std::max(last_at_open_, sender_.learned_through()) &&
+        context_.options.label_format() < kLabelsWithProperties && book_.label_format() < kLabelsWithProperties;
     if (!may_be_stripped) RM_TRY(check_same_properties(*seq, asked.properties));
     // Each try may count its expiry from another moment, so only the lack of one is a conflict.
     if (asked.expires_at && !may_be_stripped &&

@@ -97,6 +97,8 @@ class Outbox {
 
   StoreContext& context_;
   OutboxBook& book_;
+  /// Another process may have accepted the batches through this one.
+  uint64_t last_at_open_ = book_.last();
   /// By sequence number.
   Waiters awaiting_receipt_;
   /// By the hash of the predecessor's name.

@@ -71,6 +71,7 @@ class Sender : public protocol::StreamSource {
   /// The newest that a new batch may have. It may be too low unless `knows_label_format`.
   [[nodiscard]] uint64_t label_format() const;
   [[nodiscard]] bool knows_label_format() const { return receivers_epoch_.has_value(); }
+  [[nodiscard]] uint64_t learned_through() const { return learned_through_; }
   [[nodiscard]] uint64_t receivers_label_format() const { return receivers_label_format_; }
   /// As the store's last owner heard it. It stands until the receiver answers.
   void presume_label_format(uint64_t format) { receivers_label_format_ = format; }
