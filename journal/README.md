@@ -630,6 +630,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [After a price change, the ledger's own figures were `price_too_high`](bugs/price-change-disputes-ledgers-figures.md)
 - [After a renumbering, a file for several peers counted twice in the spool](bugs/renumbering-counts-shared-bytes-twice.md)
 - [After a restore, lost days passed for days on which the gateway was stopped](bugs/restored-gateway-hides-lost-days.md)
+- [After a sender lost a backlog, each new payment was unreadable for 10 s](bugs/reads-stall-after-a-lost-backlog.md)
 - [After a snapshot was restored, hot folders sent a file that `fork resolve` dropped](bugs/snapshot-vouches-for-a-dropped-file.md)
 - [After a start over, a coordinator fetched no earlier map from its peer](bugs/no-backfill-after-a-start-over.md)
 - [After a takeover or a restore, a collector was not told of another's claims](bugs/start-forgets-a-collector.md)

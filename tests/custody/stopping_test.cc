@@ -521,6 +521,23 @@ TEST_F(Stopping, AReceiverThatWithholdsARefillHasEachAgreementAtOnce) {
   EXPECT_TRUE(beta->proof(from_alpha, 30));
 }
 
+TEST_F(Stopping, NewPaymentsAreReadAtOnceAfterTheSenderHasLostABacklog) {
+  put_all({"first"});
+  kill(beta);
+  ASSERT_THAT(put_sized("large", 20'000'000, 0s), IsNotYet());
+  for (const std::string& id : numbered("lost-", 20)) ASSERT_THAT(put(id, 0s), IsNotYet());
+  restart(alpha);
+  ASSERT_TRUE(start(beta));
+  connect(500ms);
+  ASSERT_EQ(beta->inbox_stats(from_alpha).last_seq, 1);
+  restart(alpha, {});
+  connect();
+  for (const std::string& id : numbered("new-", 10)) {
+    const uint64_t seq = value_of(put(id)).seq;
+    EXPECT_TRUE(beta->proof(from_alpha, seq)) << id;
+  }
+}
+
 TEST_F(Stopping, ARestartShowsWhatBothBanksHaveThoughTheSenderIsAway) {
   EXPECT_THAT(put("stored"), HasReceipt(1));
   EXPECT_THAT(put_expiring("late", FakeChannel::kDelay, 60s), HasReceipt(2));

@@ -38,6 +38,9 @@ void Receiver::bound_disputes(const Position& position) {
     return;
   }
   if (!disputable_through_) disputable_through_ = std::max(durable_at_start_, position.offered);
+  // A sender that has lost a backlog gives its numbers to batches that no other disk was offered.
+  if (!position.forked)
+    disputable_through_ = std::min(*disputable_through_, std::max(link_->last_at_open, position.offered));
   take_agreement(*position.agreement);
   if (!position.forked) return;
   // The bank has dealt with these on a later disk, and the fork lasts until it has collected them here too.
