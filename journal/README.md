@@ -793,6 +793,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Over a slow link, each file was uploaded 14 to 28 times](bugs/slow-link-repeats-uploads.md)
 - [Overload could raise the bill](bugs/overload-thins-and-names.md)
 - [Peers that seldom send gave a bank workers](bugs/workers-for-peers-that-seldom-send.md)
+- [Peers that were down held up a sound peer's files](bugs/dead-peers-hold-up-receive-all.md)
 - [Read files came again if their emptied folder was tidied away](bugs/tidy-doubles-read-files.md)
 - [Receipts that list every void batch made `bundle export` fail](bugs/receipts-list-every-void-batch.md)
 - [Relays that spoil some answers could put off a refusal for ever](bugs/flippers-put-off-the-refusal.md)

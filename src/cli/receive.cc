@@ -197,7 +197,14 @@ class Receiver {
 
   Result<size_t> visit(const std::set<PeerChannel>& peers) {
     size_t received = 0;
+    const Clock::time_point began = Clock::now();
+    bool has_waited = false;
     for (const PeerChannel& peer : peers) {
+      // An inbox's first claim waits for a sender that is down, and such waits must not add up between two rounds.
+      if (has_waited && !collectors_.contains(peer) && !faults.contains(peer)) {
+        busy_.insert(peer);
+        continue;
+      }
       const Result<size_t> count =
           receive_from(peer, fs::path(options_.folder) / bank::file_name_for(peer.label()), 0s);
       RM_TRY(flush_output());
@@ -208,6 +215,7 @@ class Receiver {
         continue;
       }
       next_retry_ = Clock::now() + kLongestPoll;
+      has_waited = options_.follow && Clock::now() > began + kRetryInterval;
       if (std::exchange(faults[peer], count.error().message) != count.error().message) {
         fmt::print(stderr, "relaymesh: {}: {}\n", peer.label(), count.error().message);
       }

@@ -16,6 +16,18 @@ TEST_F(CollectorLeases, SecondCollectorWaitsForAsLongAsTheFirstIsHeard) {
   EXPECT_EQ(grant.others.through, 0);
 }
 
+TEST_F(CollectorLeases, ASenderThatIsDownIsWaitedForOnceAndNotByEachClaim) {
+  const LeaseId id{take("first").number, "first"};
+  kill(alpha);
+  EXPECT_FALSE(renew(id, {4}));
+  const Instant refused_at = time.now();
+  EXPECT_FALSE(renew(id, {4}));
+  EXPECT_LT(time.now() - refused_at, 100ms);
+  ASSERT_TRUE(start(alpha));
+  connect();
+  EXPECT_TRUE(claim(id, 4));
+}
+
 TEST_F(CollectorLeases, TakeoverTellsWhatWasClaimedAndFencesTheFirstCollector) {
   take("first");
   time.run_for(2 * kTerm);

@@ -110,7 +110,7 @@ void Receiver::note_cursor(const Cursor& cursor) {
 void Receiver::confirm(Reply<void> reply) {
   // No process can add to a session that is stopped.
   if (is_stopped()) return reply({});
-  await_echo([this, held = durable_, reply = std::move(reply)](bool was_echoed) {
+  await_echo_from(context_.runtime.now(), [this, held = durable_, reply = std::move(reply)](bool was_echoed) {
     if (!was_echoed || !position_) return reply(context_.refuse_unconfirmed(book_.label()));
     // What only this process was sent, since the question, could be read nowhere before it.
     const uint64_t elsewhere = std::max(position_->offered, stored_by_others_);
@@ -123,7 +123,14 @@ void Receiver::confirm(Reply<void> reply) {
 }
 
 void Receiver::await_echo(std::function<void(bool)> done) {
-  awaiting_echo_.add(challenges_ + 1, context_.runtime.now() + kConfirmationPatience,
+  if (echoed_ >= challenges_) return await_echo_from(context_.runtime.now(), std::move(done));
+  // The status with the open challenge may be lost, and none is repeated while nobody waits.
+  owe_status(Urgency::kUrgent);
+  await_echo_from(std::max(challenged_at_, heard_at()), std::move(done));
+}
+
+void Receiver::await_echo_from(Instant start, std::function<void(bool)> done) {
+  awaiting_echo_.add(challenges_ + 1, std::max(context_.runtime.now(), start + kConfirmationPatience),
                      [this, challenge = challenges_ + 1, done = std::move(done)] { done(echoed_ >= challenge); });
   challenge();
 }
@@ -139,6 +146,7 @@ void Receiver::show_turn(const CollectorTurn& turn) {
 void Receiver::challenge() {
   if (awaiting_echo_.empty() || echoed_ < challenges_) return;
   ++challenges_;
+  challenged_at_ = context_.runtime.now();
   owe_status(Urgency::kUrgent);
 }
 
@@ -334,7 +342,7 @@ void Receiver::follow_label_format() {
   if (std::exchange(link_->label_format, format).value_or(format) == format) return;
   link_->has_format_changed = true;
   // Statuses are repeated while an echo is awaited.
-  await_echo([](bool /*was_echoed*/) {});
+  await_echo_from(context_.runtime.now(), [](bool /*was_echoed*/) {});
 }
 
 bool Receiver::caught_up() const {

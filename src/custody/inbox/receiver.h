@@ -74,7 +74,8 @@ class Receiver : public protocol::StreamSink {
   void note_cursor(const Cursor& cursor);
   /// Has the sender store it. It is synced here.
   void show_turn(const CollectorTurn& turn);
-  /// Tells whether the sender has answered a new challenge in time.
+  /// Tells whether the sender has answered a new challenge in time. One that has let the last go unanswered, and has
+  /// been silent since, is not waited for again, since a collector may ask about many inboxes in turn.
   void await_echo(std::function<void(bool)> done);
   /// As `Custody::confirm`.
   void confirm(Reply<void> reply);
@@ -136,6 +137,8 @@ class Receiver : public protocol::StreamSink {
   void take_head_question(const HeadQuestion& head, std::function<void(Bytes)> answer);
   [[nodiscard]] Read<HeadAnswer> head_answer();
   void take_position(const Position& position);
+  /// Its patience counts from `start`.
+  void await_echo_from(Instant start, std::function<void(bool)> done);
   void challenge();
   void take_echo(const Echo& echo);
   void notice_change();
@@ -185,6 +188,7 @@ class Receiver : public protocol::StreamSink {
   /// By the number of the challenge that they wait for. One is open at a time.
   Waiters awaiting_echo_;
   uint64_t challenges_ = 0;
+  Instant challenged_at_;
   uint64_t echoed_ = 0;
 
   /// As last signed, with `signing_key_`.
