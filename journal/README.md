@@ -718,6 +718,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Going back to 0.2.0 stranded files in `sending/`](bugs/way-back-strands-files.md)
 - [Going back to 0.4.1 skipped an unprinted file, and handed over files in doubt](bugs/going-back-misreads-a-cursor.md)
 - [Headers and deadlines were ignored in silence](bugs/headers-ignored-in-silence.md)
+- [Headers on a multipart request were ignored in silence](bugs/multipart-request-headers-are-ignored.md)
 - [Held files that the bank had removed were held again](bugs/held-files-held-again.md)
 - [Held files that were deleted at once came back for ever](bugs/held-files-came-back-for-ever.md)
 - [Honest invoices for a group's quiet links were disputed](bugs/group-keepalives-dispute-invoice.md)

@@ -1,6 +1,7 @@
 """docs/banks/api.md: the gateway ignores nothing that would change a request's meaning."""
 
-from channel import PAYMENT
+from channel import PAYMENT, insist
+from fixture import Answer
 from plain_mesh import STOPPABLE, CaseTest
 from waiting import day
 
@@ -35,6 +36,16 @@ class HeadersTest(CaseTest):
             answer = self.pay.decide(header, headers={header: f"{day(-1)}T00:00:00Z"}, details="required")
             self.assertNotEqual(answer.status, 200, f"with {header} it was stored a day late")
             self.assertIn(answer.status, (400, 410))
+
+    def test_no_header_of_a_multipart_request_is_ignored_in_silence(self) -> None:
+        def post(headers: dict[str, str]) -> Answer:
+            body = b"--edge\r\nBatch-Id: payment\r\n\r\n" + PAYMENT + b"\r\n--edge--\r\n"
+            headers["Content-Type"] = "multipart/mixed; boundary=edge"
+            return insist(lambda: self.pay.request("POST", "outbox/b", body, headers), 200, 202, 400)
+
+        self.assertEqual(post({"Batch-Expiry": f"{day(-1)}T00:00:00Z"}).status, 400)
+        self.assertEqual(post({"Correlation-Id": "order-1"}).headers.get("Batch-Properties-Dropped"), "correlation-id")
+        self.assertNotIn("Batch-Properties-Dropped", post({}).headers)
 
     def test_send_takes_no_compact_date_for_a_number_of_seconds(self) -> None:
         """Banks write a day as 20270109."""

@@ -77,7 +77,8 @@ Status check_header(const io::HttpRequest& request, const Honoured& honoured, st
   if (has_body(request) && !honoured.digests && io::names_digest(name)) {
     return fail("the header {} is refused: {}", name, kNotHere);
   }
-  if (has_body(request) && honoured.digests && !io::names_digest(name) && iequals(name.substr(0, 5), "Batch"))
+  const bool brings_batches = has_body(request) && (honoured.digests || honoured.forms);
+  if (brings_batches && !io::names_digest(name) && iequals(name.substr(0, 5), "Batch"))
     return fail("there is no header {}: docs/openapi.json lists those of a batch", name);
   constexpr std::string_view kForm = "multipart/form-data";
   if (has_body(request) && !honoured.forms && is_named("Content-Type") &&

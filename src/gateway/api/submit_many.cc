@@ -176,7 +176,10 @@ class Arrivals : public Transfer, public std::enable_shared_from_this<Arrivals> 
         custody::Submission& one = part.submission;
         one.after = order_.after;
         one.follows_any_fate = order_.follows_any_fate;
-        if (!one.incidental.empty()) report_->incidental[report_->ids.size()] = one.incidental;
+        // No part gets those of the request itself, so the answer names them.
+        custody::Properties given = one.incidental;
+        given.insert(order_.incidental.begin(), order_.incidental.end());
+        if (!given.empty()) report_->incidental[report_->ids.size()] = std::move(given);
         report_->ids.push_back(one.id);
       }
       custody().prefetch(to_, {.sent = true, .ids = report_->ids}, lifetime_.guard([this, taken] {
@@ -289,8 +292,10 @@ void post_batches(const Call& call, const ChannelId& to) {
   const io::HttpRequest& request = call.request();
   const custody::Outcome<Duration> wait = call.wait(kDefaultPutWait);
   if (!wait) return call.refuse(wait.error());
-  const custody::Outcome<custody::Submission> first = parse_submission(request.headers, {});
+  custody::Outcome<custody::Submission> first = parse_submission(request.headers, {});
   if (!first) return call.refuse(first.error());
+  // It is that of the whole body.
+  first->incidental.erase("content-type");
   if (const auto reader = io::MultipartReader::create(request.headers.find("Content-Type").value_or(""), {}); !reader)
     return call.refuse_as_invalid(reader.error().message);
   if (request.content_length > kMaxManyBytes) {
