@@ -502,6 +502,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A relay that dropped data left the list of the accused once it was stopped](bugs/outage-excuses-a-dropper.md)
 - [A relay that spoilt some answers put a refusal off](bugs/spoilt-answers-put-off-refusal.md)
 - [A relay that stopped beside dead neighbours hid a broken cut](bugs/stopped-relay-hides-the-cut.md)
+- [A relay that was down twice was listed as accused](bugs/relay-down-twice-is-accused.md)
 - [A relay with dead neighbours was closed, and a feasible session got `422`](bugs/refused-on-a-guess.md)
 - [A removal was taken though too few members answered, and stopped the shards that still served](bugs/removal-stops-shards.md)
 - [A removed holder's word let an empty disk revive an old term](bugs/removed-holder-revives-a-term.md)

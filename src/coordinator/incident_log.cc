@@ -169,17 +169,25 @@ std::string IncidentLog::carrier_of(const node::Accusation& accusation, const ne
 }
 
 void IncidentLog::remember(const node::Incident& incident, WallTime time, const network::Map& map) {
-  History& history = histories_[incident.accusation.suspect.relay];
+  const NodeId relay = incident.accusation.suspect.relay;
+  History& history = histories_[relay];
   const std::string carrier = carrier_of(incident.accusation, map);
   const bool has_changed_hands = !carrier.empty() && !history.carrier.empty() && history.carrier != carrier;
   std::erase_if(history.spells, [&](const auto& spell) { return time - spell.second >= kRecent; });
   if (history.spells.empty() || has_changed_hands) history = {};
   if (!carrier.empty()) history.carrier = carrier;
   add_moment(history.spells, time, kSpellGap);
+  std::set<WallTime>& unexcused = history.unexcused;
+  unexcused.insert(time);
+  std::erase_if(unexcused, [&](WallTime moment) { return was_down(relay, moment); });
+  // No later outage begins before the relay was last seen up.
+  const WallTime seen_up = seen_up_.contains(relay) ? seen_up_.at(relay) : runtime_.wall_time();
+  if (const auto open = unexcused.lower_bound(seen_up - kEdgeOfAnOutage); open != unexcused.begin())
+    unexcused.erase(unexcused.begin(), std::prev(open));
   history.banks.insert(incident.bank);
   for (const protocol::LinkEvidence& link : incident.accusation.suspect.evidence) {
     history.faults.insert(link.fault);
-    last_[{incident.bank, incident.accusation.suspect.relay}].faults[link.fault] = time;
+    last_[{incident.bank, relay}].faults[link.fault] = time;
   }
 }
 
@@ -207,16 +215,20 @@ void IncidentLog::note_outages(const MeshHealth& health) {
   }
 }
 
+bool IncidentLog::was_down(NodeId node, WallTime time) const {
+  const auto outages = outages_.find(node);
+  return outages != outages_.end() && std::ranges::any_of(outages->second, [&](const auto& outage) {
+           return time >= outage.first - kEdgeOfAnOutage && time <= outage.second + kEdgeOfAnOutage;
+         });
+}
+
 std::map<NodeId, IncidentLog::History> IncidentLog::unexplained(const network::Network& network) const {
   std::map<NodeId, History> accused = recent(network);
   std::erase_if(accused, [&](const auto& entry) {
-    const auto outages = outages_.find(entry.first);
-    if (outages == outages_.end() || entry.second.faults.contains(protocol::LinkFault::kCorrupt)) return false;
-    return std::ranges::all_of(entry.second.spells, [&](const auto& spell) {
-      return std::ranges::any_of(outages->second, [&](const auto& outage) {
-        return spell.first >= outage.first - kEdgeOfAnOutage && spell.second <= outage.second + kEdgeOfAnOutage;
-      });
-    });
+    return !entry.second.faults.contains(protocol::LinkFault::kCorrupt) &&
+           std::ranges::all_of(entry.second.unexcused, [&](WallTime time) {
+             return runtime_.wall_time() - time >= kRecent || was_down(entry.first, time);
+           });
   });
   return accused;
 }

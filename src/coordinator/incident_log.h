@@ -24,6 +24,8 @@ class IncidentLog {
   struct History {
     /// The first and last accusation of each unbroken run. It is never empty.
     std::map<WallTime, WallTime> spells;
+    /// The accusations that an outage may yet explain, and the last that none will.
+    std::set<WallTime> unexcused;
     std::set<NodeId> banks;
     std::set<protocol::LinkFault> faults;
     /// That of the time. Empty if no map of that time was kept.
@@ -60,6 +62,7 @@ class IncidentLog {
   };
 
   std::string carrier_of(const node::Accusation& accusation, const network::Map& map);
+  [[nodiscard]] bool was_down(NodeId node, WallTime time) const;
   void remember(const node::Incident& incident, WallTime time, const network::Map& map);
 
   Runtime& runtime_;

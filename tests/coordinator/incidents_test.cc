@@ -168,6 +168,17 @@ TEST_F(OutageOfTheAccused, DoesNotExplainWhatItDidAfterItsReturn) {
   EXPECT_TRUE(is_listed());
 }
 
+TEST_F(OutageOfTheAccused, AndTheNextEachExplainTheirOwnAccusations) {
+  for (int outage = 0; outage < 2; ++outage) {
+    oak_is(NodeState::kUp, 46s);
+    oak_is(NodeState::kDown, 4s);
+    accuse();
+    oak_is(NodeState::kDown, 30s);
+  }
+  oak_is(NodeState::kUp, 30s);
+  EXPECT_FALSE(is_listed());
+}
+
 TEST_F(OutageOfTheAccused, IsNotJoinedToTheNext) {
   oak_is(NodeState::kDown, 4s);
   oak_is(NodeState::kUp, 70s);
