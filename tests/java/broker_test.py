@@ -1,13 +1,15 @@
 """The JMS bridge, with the URLs, names and limits that banks give their brokers."""
 
 import signal
+import subprocess
 import unittest
 from typing import Any
 from unittest import mock
 
 from banks import TwoBanks, multipart
 from fixture import eventually
-from jvm import JAVA, Bridge, Hub, Line
+from jvm import BUILT, JAVA, Bridge, Hub, Line
+from known_bug import known_bug
 from operator_tools import free_port
 
 
@@ -54,6 +56,19 @@ class BrokerTest(TwoBanks):
         hub.make_room()
         eventually(lambda: self.collected() == 1, "it was delivered")
         self.assertEqual(hub.depth("payments"), 1)
+
+    def test_an_out_bridge_takes_its_settings_from_a_pipe(self) -> None:
+        hub, token = Hub(self), self.folder() / "token"
+        token.write_text(self.a.token)
+        ids = hub.put("payments", [{"text": "payment"}])
+        bridge = self.enterContext(subprocess.Popen([*JAVA, "-jar", BUILT / "relaymesh.jar", "/dev/stdin"], text=True,
+                                                    stdin=subprocess.PIPE))
+        self.addCleanup(bridge.kill)
+        assert bridge.stdin
+        with bridge.stdin as settings:
+            settings.write(f"direction=out\ngateway={self.a.api}\ntoken_file={token}\npeer={self.a.peer}\n"
+                           f"broker={hub.url}\nqueue=payments\n")
+        self.check_arrive_in_order(hub, ids)
 
     def test_a_spare_with_no_way_to_the_gateway_gives_the_position_back(self) -> None:
         hub, line = Hub(self), Line(self, self.b)

@@ -6,6 +6,7 @@ import java.net.InetAddress;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Hashtable;
@@ -47,11 +48,21 @@ record Settings(boolean isOutbound, Gateway gateway, String peer, String channel
     }
     String name = keys.text("name", "");
     Settings settings = new Settings(isOutbound, gateway, peer, channel, queue, failed, position,
-        name.isEmpty() ? hostName() + ":" + path.toRealPath() : name,
+        name.isEmpty() ? hostName() + ":" + placeOf(path, isOutbound, keys) : name,
         Duration.ofSeconds(keys.number("lease_seconds", 10, 3600)), keys.number("max_bytes", 64 << 20, 1 << 30),
         keys.flag("stoppable"), broker);
     keys.refuseTheRest();
     return settings;
+  }
+
+  /** A pipe has no real path. Its name, such as /dev/fd/63, is too common for a lease. */
+  private static Path placeOf(Path file, boolean isOutbound, Keys keys) throws IOException {
+    try {
+      return file.toRealPath();
+    } catch (NoSuchFileException e) {
+      if (isOutbound) return file.toAbsolutePath();
+      throw keys.wrong("name", "is required, since the settings come through a pipe");
+    }
   }
 
   /** Java gives the name only together with its address, which it may not have. */
