@@ -225,6 +225,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
 - [A member that has lost all its relays can be shown as up](bugs/member-without-relays-is-shown-as-up.md)
 - [A member that restarts while a site is lost waits for it (open)](bugs/restart-while-a-site-is-lost.md)
+- [A message that cannot cross stops an `out` bridge if the broker's store is full](bugs/full-store-stops-an-out-bridge.md)
 - [A relay can use up the surplus unseen, with valid combinations (open)](bugs/repeated-combinations-go-unseen.md)
 - [A repeat that added an expiry was taken, and the expiry ignored](bugs/repeat-that-adds-an-expiry-is-ignored.md)
 - [A sender never learnt that its peer's group was upgraded](bugs/repeated-question-hides-an-upgrade.md)

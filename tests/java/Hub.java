@@ -73,6 +73,7 @@ final class Hub {
       case "remove_where" -> region(queue).removeMatchingMessages(call.get("selector").asText());
       case "fill" -> fill(queue, call.get("bytes").asInt());
       case "make_room" -> makeRoom();
+      case "limit_store" -> limitStore(call.get("bytes").asLong());
       case "waiting" -> waiting(queue);
       case "begin_to_stop" -> beginToStop();
       default -> throw new IllegalArgumentException(name);
@@ -96,6 +97,11 @@ final class Hub {
   private boolean makeRoom() throws JMSException {
     filler.rollback();
     return true;
+  }
+
+  private boolean limitStore(long bytes) {
+    broker.getSystemUsage().getStoreUsage().setLimit(bytes);
+    return broker.getSystemUsage().getStoreUsage().isFull();
   }
 
   private int waiting(ActiveMQQueue queue) throws ReflectiveOperationException {

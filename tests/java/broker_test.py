@@ -57,6 +57,18 @@ class BrokerTest(TwoBanks):
         eventually(lambda: self.collected() == 1, "it was delivered")
         self.assertEqual(hub.depth("payments"), 1)
 
+    @known_bug("it held up the next")
+    def test_a_message_that_cannot_cross_holds_up_no_other_though_the_store_is_full(self) -> None:
+        hub = Hub(self)
+        _, later = hub.put("payments", [{"text": "unfit", "properties": {"note": "n" * 5000}}, {"text": "later"}])
+        self.assertTrue(hub.limit_store(1024))
+        Bridge(self, "out", self.a, hub).says("raise its storeUsage")
+        crossed = self.b.curl("GET", "/v1/inbox/bank-a").json["batches"]
+        self.assertFalse(hub.limit_store(1 << 30))
+        self.check_arrive_in_order(hub, [later])
+        self.assertEqual(hub.depth("payments.failed"), 1)
+        self.assertTrue(crossed, "it held up the next")
+
     def test_an_out_bridge_takes_its_settings_from_a_pipe(self) -> None:
         hub, token = Hub(self), self.folder() / "token"
         token.write_text(self.a.token)

@@ -94,6 +94,10 @@ class Hub:
     def make_room(self) -> None:
         self._driver.call("make_room", queue="any")
 
+    def limit_store(self, size: int) -> bool:
+        """Says whether it is then full."""
+        return bool(self._driver.call("limit_store", queue="any", bytes=size))
+
     def waiting(self, queue: str) -> int:
         """The sends that the broker keeps until the queue has room."""
         return int(self._driver.call("waiting", queue=queue))

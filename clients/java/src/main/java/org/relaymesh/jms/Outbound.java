@@ -4,6 +4,9 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import javax.jms.JMSException;
 import javax.jms.Message;
 import javax.jms.MessageConsumer;
@@ -26,6 +29,7 @@ final class Outbound implements Bridge.Direction {
   /** A round takes the messages that follow within this of each other, up to {@code LONGEST_GATHERING_NS}. */
   private static final long GAP_MS = 2;
   private static final long LONGEST_GATHERING_NS = 100_000_000;
+  private static final Executor AFTER_LONG_WAIT = CompletableFuture.delayedExecutor(3, TimeUnit.SECONDS);
   private static final Outcome.Refused EXPIRED = new Outcome.Refused("expired",
       "it expired before its turn. An earlier try may have sent it: `relaymesh trace` tells, by its id");
 
@@ -139,7 +143,18 @@ final class Outbound implements Bridge.Direction {
       if (failed == null) failed = session.createProducer(session.createQueue(settings.failedQueue()));
       long size = Math.max(ActiveMq.sizeOf(message), Allowance.MESSAGE_BYTES);
       Messages.markFailed(message, why.code(), why.message());
-      allowance.send(failed, message, size, Message.DEFAULT_TIME_TO_LIVE);
+      CompletableFuture<Void> warning = CompletableFuture.runAsync(this::warnOfNoRoom, AFTER_LONG_WAIT);
+      try {
+        allowance.send(failed, message, size, Message.DEFAULT_TIME_TO_LIVE);
+      } finally {
+        warning.cancel(false);
+      }
+    }
+
+    /** The room may be held by the queue that only this bridge drains. */
+    private void warnOfNoRoom() {
+      LOG.log(Level.WARNING, "nothing crosses until the broker takes that message for {0}. If its store is full, raise"
+          + " its storeUsage", settings.failedQueue());
     }
   }
 }
