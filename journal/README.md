@@ -206,6 +206,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 ## Bugs that are open, in whole or in part
 
 - [A bank is shown as down when only one member has lost its relays](bugs/cut-off-owner-shows-its-bank-as-down.md)
+- [A batch that is pending before one with `Batch-Sent-Before` can end void](bugs/sent-before-spares-a-signed-batch.md)
 - [A clock that has stepped often silences its gateway (open)](bugs/often-stepped-clock-silences-its-gateway.md)
 - [A coordinator that was down while a thief's maps were undone keeps them as those versions (open)](bugs/absent-coordinator-keeps-a-thiefs-maps.md)
 - [A fast clock at one takeover blocks the next (open)](bugs/fast-clock-at-a-takeover-blocks-the-next.md)
@@ -219,6 +220,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A group whose disks all have 0 bytes left cannot collect to make room (open)](bugs/full-group-cannot-collect.md)
 - [A holder with a damaged copy waits for the other holder (open)](bugs/damaged-holder-waits-for-the-other.md)
 - [A hub that is short of a processor is slow to return](bugs/peers-traces-swamp-a-returning-hub.md)
+- [A kill of `receive` of 0.7.0 leaves up to 64 files in doubt after the upgrade](bugs/killed-old-receive-leaves-many-doubts.md)
 - [A large file never passes the members' buffering proxies (open)](bugs/large-file-never-passes-a-buffering-proxy.md)
 - [A large upload chases its shard round a sound group (open)](bugs/large-upload-chases-its-shard.md)
 - [A link that was far narrower than rented lost its connection (partly open)](bugs/narrow-path-loses-its-connection.md)

@@ -3,11 +3,13 @@
 #include <gmock/gmock.h>
 
 #include "bank/btrfs.h"
+#include "bank/client/volume.h"
 #include "bank/fake_gateway.h"
 #include "bank/flaky_share.h"
 #include "bank/folder_contents.h"
 #include "bank/folders/collector.h"
 #include "bank/power_cuts.h"
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace relaymesh::bank {
@@ -253,6 +255,16 @@ TEST_F(FilesInDoubt, AKillAmongPathsThatShareASyncLeavesOnlyOneInDoubt) {
   ASSERT_EQ(run(), "");
   EXPECT_THAT(announced_, ElementsAre("a", "b", "b", "c"));
   EXPECT_EQ(gateway_.collected, 3);
+}
+
+TEST_F(FilesInDoubt, AKillOfAnEarlierReleaseLeavesOnlyOneInDoubt) {
+  room_ = [] { return SIZE_MAX; };
+  kill_at_second_file(Moment::kAfterItsLine);
+  // The note of 0.7.0 names the boot, and not the mounting.
+  const std::string note = "moving-in-boot-" + mounting_of(inbox_.own);
+  fs::rename(inbox_.own / note, inbox_.own / note.substr(0, note.rfind('-')));
+  ASSERT_NE(run(), "");
+  known_bug("more are in doubt", [&] { EXPECT_EQ(in_doubt().size(), 1) << "more are in doubt"; });
 }
 
 TEST_F(FilesInDoubt, APowerLossBeforeALineLeavesItInDoubt) {

@@ -283,6 +283,15 @@ TEST_F(Stopping, ARepeatThatSaysItWasSentBeforePutsAPendingBatchInDoubt) {
   EXPECT_EQ(fate_of("new"), Fate::kVoid);
 }
 
+TEST_F(Stopping, SentBeforeCountsForAnEarlierBatchThatIsSignedAndOnItsWay) {
+  ASSERT_THAT(put_expiring("earlier", FakeChannel::kDelay), IsNotYet());
+  ASSERT_TRUE(time.run_until([&] { return channel->stream_bytes > content("earlier").size(); }, 1s));
+  ASSERT_THAT(put({.id = "later", .was_sent_before = true}, content("later")), HasReceipt(2));
+  const Fate fate = fate_of("earlier");
+  ASSERT_TRUE(is_stopped(fate));
+  known_bug("it is void", [&] { EXPECT_EQ(fate, Fate::kInDoubt) << "it is void"; });
+}
+
 TEST_F(Stopping, ABackupWithADecisionThatTheSenderNeverHeardIsPutRight) {
   channel->loses_statuses = channel->loses_questions = true;
   for (const char* id : {"stored", "void", "lasting"})
