@@ -222,7 +222,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A hub that is short of a processor is slow to return](bugs/peers-traces-swamp-a-returning-hub.md)
 - [A kill of `receive` of 0.7.0 leaves up to 64 files in doubt after the upgrade](bugs/killed-old-receive-leaves-many-doubts.md)
 - [A large file never passes the members' buffering proxies (open)](bugs/large-file-never-passes-a-buffering-proxy.md)
-- [A large upload chases its shard round a sound group (open)](bugs/large-upload-chases-its-shard.md)
 - [A link that was far narrower than rented lost its connection (partly open)](bugs/narrow-path-loses-its-connection.md)
 - [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
 - [A member that has lost all its relays can be shown as up](bugs/member-without-relays-is-shown-as-up.md)
@@ -403,6 +402,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A large backlog that was moved away came again when the empty inbox was tidied](bugs/backlog-tidy-doubles.md)
 - [A large batch started again at each restart](bugs/big-batch-starts-again.md)
 - [A large fork could be neither listed nor resolved](bugs/big-fork-cannot-be-resolved.md)
+- [A large upload chased its shard round a sound group](bugs/large-upload-chases-its-shard.md)
 - [A leading line break, or a whole URL, got `400`](bugs/leading-crlf-or-whole-url.md)
 - [A limit on threads aborted a gateway](bugs/thread-limit-aborts-gateway.md)
 - [A limited token saw other peers' files, and all metrics](bugs/limited-token-sees-too-much.md)

@@ -143,7 +143,8 @@ class MemberContext {
   bool has_just_founded = false;
   bool is_draining = false;
   Health health;
-  Members faltering;  ///< As `SlownessWatch::faltering`, at the last heartbeat.
+  Members faltering;          ///< As `SlownessWatch::faltering`, at the last heartbeat.
+  bool is_only_busy = false;  ///< As `SlownessWatch::is_only_busy`, then.
   /// It is unlinked, and by so much that its sessions are hardly of use. One relay's doing is no reason to hurry.
   bool is_stranded = false;
   uint64_t terms_begun = 0;

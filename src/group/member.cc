@@ -390,9 +390,7 @@ class MemberCore final : public Member {
     watch_.set_linked(state_ != State::kTakingPart || !reaches_fewer());
     watch_.set_batch_bytes(batch_bytes());
     if (context_.now() < newcomer_until_ && steward_.is_too_small(disk_->size_bytes())) watch_.count_as_full();
-    note_health(watch_.health(state_ == State::kTakingPart ? slowness_.judge(watch_.oldest_job()) : Slowness::kNone));
-    if (const Members faltering = slowness_.faltering(); std::exchange(context_.faltering, faltering) != faltering)
-      unsettled_ = context_.now();
+    judge_health();
     context_.is_stranded = context_.health.goes_last && another_reaches_over(2 * reach_);
     if (state_ == State::kTakingPart) {
       for (const auto& shard : shards_) shard->tick();
@@ -402,6 +400,17 @@ class MemberCore final : public Member {
       balancer_.tick(context_, stances(), placement_, is_calm());
     }
     review_and_tell();
+  }
+
+  void judge_health() {
+    const bool loads_another = std::ranges::any_of(shards_, &Shard::loads_second_holder);
+    const Slowness slowness =
+        state_ == State::kTakingPart ? slowness_.judge(watch_.oldest_job(), loads_another) : Slowness::kNone;
+    context_.is_only_busy = slowness_.is_only_busy();
+    watch_.set_busy(context_.is_only_busy);
+    note_health(watch_.health(slowness));
+    if (const Members faltering = slowness_.faltering(); std::exchange(context_.faltering, faltering) != faltering)
+      unsettled_ = context_.now();
   }
 
   [[nodiscard]] bool reaches_fewer() const {

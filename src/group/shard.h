@@ -39,6 +39,11 @@ class Shard final : private TermClaim::Claimant {
   [[nodiscard]] bool serves_in_touch() const {
     return tenure_ && tenure_->is_open() && tenure_->is_serving() && context_.is_prompt(tenure_->second());
   }
+  /// It owns the shard, and the second holder is at work on a backlog of its writes.
+  [[nodiscard]] bool loads_second_holder() const {
+    const Feed* feed = tenure_ ? tenure_->feed_of(tenure_->second()) : nullptr;
+    return feed != nullptr && feed->is_loaded();
+  }
   [[nodiscard]] bool is_held() const { return tenure_ || pledge().record.is_held_by(context_.self); }
   /// How much of a copy is batches. Nothing while no owner can say.
   [[nodiscard]] std::optional<uint64_t> batch_bytes() const;

@@ -214,6 +214,8 @@ bool Shard::is_due_in_another_site() const {
 bool Shard::is_moving(MemberId member, Duration grace) const {
   const Feed* feed = tenure_->feed_of(member);
   if (feed == nullptr) return false;
+  // The owner's disk needs that long for the writes under way, so another may too.
+  if (feed->is_loaded() && context_.is_only_busy) grace = std::max(grace, context_.book.save_time());
   const Duration overdue = feed->stalled_for() - kLongestStall - context_.slack - grace;
   if (overdue < 0s) return true;
   // A follower makes no syncs, so it looks well on a disk that is as slow. It would need that long to stand in.
@@ -358,8 +360,9 @@ void Shard::review_term(bool is_calm) {
   due_since_ = due_since_.value_or(context_.now());
   const bool is_urgent = context_.is_draining || is_stranded || context_.stands_aside(context_.self) ||
                          context_.health.slowness == Slowness::kDisk;
-  // The next owner's network may be no quicker, and an upload that was cut at each might never end.
-  if (context_.health.slowness == Slowness::kNetwork) due_since_ = context_.now();
+  // The next owner's network or disk may be no quicker, and an upload that was cut at each might never end.
+  if (context_.health.slowness == Slowness::kNetwork || (context_.is_slow(context_.self) && context_.is_only_busy))
+    due_since_ = context_.now();
   if (!is_urgent && context_.host.is_busy(id_) && context_.now() - *due_since_ < kLongestDeferral) return;
   due_since_.reset();
   context_.host.on_event("shard_handed_on", id_, fmt::format("to member {}", second));

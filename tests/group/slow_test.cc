@@ -108,6 +108,65 @@ TEST(SixMembers, NameNoneOfThreeWhoseDisksAreLoadedAlike) {
   for (const group::MemberReport& member : group.member(6)->report().members) EXPECT_EQ(member.problem, "");
 }
 
+/// The first shard's store keeps several writes under way, as it does for a large upload.
+class LargeUpload : public ::testing::Test {
+ protected:
+  struct Store {
+    Runtime& runtime;
+    store::DiskPtr disk;
+  };
+
+  void SetUp() override {
+    group.open_first_store = [this](Runtime& runtime, store::DiskPtr disk) {
+      auto opened = std::make_shared<Store>(Store{runtime, std::move(disk)});
+      store = opened;
+      return opened;
+    };
+    ASSERT_TRUE(group.time.run_until([&] { return group.is_whole({1, 2, 3}); }, 30s));
+    group.time.run_for(10s);
+    ASSERT_EQ(group.member(3)->owner(0), 1);
+  }
+
+  /// Whether the store closes within that time.
+  bool is_cut_within(Duration span) {
+    group.hosts_are_busy = true;
+    for (int lane = 0; lane < 8; ++lane) write_next();
+    return group.time.run_until([first = store] { return first.expired(); }, span);
+  }
+
+  void write_next() {
+    const std::shared_ptr<Store> open = store.lock();
+    const auto write = [disk = open->disk, name = fmt::format("part-{}", ++parts)] {
+      const Bytes part(kPartBytes, 1);
+      if (const auto file = disk->create(name)) std::ignore = (*file)->write(0, std::array{ByteView(part)});
+    };
+    open->runtime.offload(Work::kDisk, write, [this] { write_next(); });
+  }
+
+  static constexpr size_t kPartBytes = 256 * 1024;
+  int parts = 0;
+  std::weak_ptr<Store> store;
+  VirtualGroup group{3, 1};
+};
+
+TEST_F(LargeUpload, StaysWithAnOwnerWhoseDiskIsOnlyBusy) {
+  group.disk_rates = {{1, 1}, {2, 1}, {3, 1}};
+  EXPECT_FALSE(is_cut_within(70s));
+  for (const group::MemberReport& member : group.member(3)->report().members) EXPECT_EQ(member.problem, "");
+}
+
+TEST_F(LargeUpload, DoesNotKeepItsShardOnADiskThatIsFarSlower) {
+  group.disk_rates = {{1, 1}, {2, 10}, {3, 10}};
+  EXPECT_TRUE(is_cut_within(4s));
+}
+
+TEST_F(LargeUpload, DoesNotKeepItsShardOnABusyDiskThatHangs) {
+  group.disk_rates = {{1, 2}, {2, 2}, {3, 2}};
+  ASSERT_FALSE(is_cut_within(5s));
+  group.set_disk_hangs(1, true);
+  EXPECT_TRUE(group.time.run_until([first = store] { return first.expired(); }, 3s));
+}
+
 TEST(Complaint, MustLastAndIsSlowerToEndWithEachRelapse) {
   group::Complaint complaint;
   Instant now = Instant() + 10s;

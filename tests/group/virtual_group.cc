@@ -63,6 +63,10 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
   void post(Task task) override { VirtualProcess::post(std::move(task)); }
 
   void offload(Work kind, Task job, Task done) override {
+    if (kind == Work::kDisk && group_.disk_rates.contains(id_)) {
+      line_.emplace_back(std::move(job), std::move(done));
+      return line_.size() == 1 ? run_next_in_line() : void();
+    }
     if (!group_.sync_times.contains(id_)) return VirtualProcess::offload(kind, std::move(job), std::move(done));
     const auto took = std::make_shared<Duration>();
     const auto timed = [this, took, sync_time = group_.sync_times.at(id_), job = std::move(job)] {
@@ -80,6 +84,23 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
   std::map<ShardId, Bytes> briefings;
 
  private:
+  void run_next_in_line() {
+    const auto took = std::make_shared<Duration>();
+    const auto timed = [this, took] {
+      const auto before = static_cast<double>(group_.disk(id_).used_bytes());
+      line_.front().first();
+      const double added = std::max(0.0, static_cast<double>(group_.disk(id_).used_bytes()) - before);
+      *took = from_seconds(added / 1e6 / group_.disk_rates.at(id_));
+    };
+    const Task end = [this] {
+      const Task done = std::move(line_.front().second);
+      line_.pop_front();
+      if (!line_.empty()) run_next_in_line();
+      done();
+    };
+    VirtualProcess::offload(Work::kDisk, timed, [this, took, end] { schedule(now() + *took, end); });
+  }
+
   void set_members(const std::vector<group::Listing>& others) override { called_ = others; }
   void send(MemberId to, group::Parcel message) override {
     RM_CHECK(size_of(message.pieces) <= group::kMaxMessageBytes);
@@ -232,6 +253,7 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
 
   VirtualGroup& group_;
   MemberId id_;
+  std::deque<std::pair<Task, Task>> line_;  ///< Jobs for a disk that has a rate.
   std::vector<group::Listing> called_;
   std::map<ShardId, Lifetime> openings_;
   std::map<ShardId, std::unique_ptr<Ledger>> ledgers_;

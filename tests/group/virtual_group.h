@@ -118,6 +118,8 @@ class VirtualGroup {
   Duration disk_delay = 2ms;
   /// These members' disk jobs end this much later for each sync that they make.
   std::map<group::MemberId, Duration> sync_times;
+  /// These members' disks do one job at a time, and take new bytes at so many MB/s.
+  std::map<group::MemberId, double> disk_rates;
   /// Of each connection to or from these members. The prompt channel does not wait for it.
   std::map<group::MemberId, double> port_mbps;
   std::map<group::MemberId, Duration> added_delays;  ///< To all that they send or are sent.

@@ -6,6 +6,8 @@ namespace relaymesh::group {
 namespace {
 
 constexpr Duration kLongestDiskJob = 5s;
+/// On a disk that is seen to work.
+constexpr Duration kLongestSlowJob = 30s;
 constexpr Duration kLongestTimeUnlinked = 3s;
 constexpr Duration kSpaceInterval = 1s;
 /// The stores stop taking batches well before this, so as a rule another program has taken the space.
@@ -60,7 +62,7 @@ void HealthWatch::count_as_full() {
 Health HealthWatch::health(Slowness slowness) const {
   const bool is_unlinked = unlinked_since_ && now() - *unlinked_since_ > kLongestTimeUnlinked;
   return {.is_full = is_full_,
-          .is_stalled = oldest_job() > kLongestDiskJob,
+          .is_stalled = oldest_job() > (is_busy_ ? kLongestSlowJob : kLongestDiskJob),
           .goes_last = is_unlinked || slowness != Slowness::kNone,
           .slowness = slowness};
 }

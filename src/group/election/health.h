@@ -20,6 +20,8 @@ class HealthWatch final : public Runtime {
   HealthWatch(Runtime& runtime, store::DiskPtr disk, bool was_full);
 
   void set_linked(bool is_linked);
+  /// As `SlownessWatch::is_only_busy`. Its jobs may then take longer, since they wait for each other.
+  void set_busy(bool is_busy) { is_busy_ = is_busy; }
   /// The bytes in the shards that this member has copies of, and in the others that it should have.
   struct Batches {
     uint64_t held = 0;
@@ -50,6 +52,7 @@ class HealthWatch final : public Runtime {
   std::shared_ptr<std::multiset<Instant>> jobs_ = std::make_shared<std::multiset<Instant>>();
   Instant full_until_;
   bool is_full_ = false;
+  bool is_busy_ = false;
   std::optional<Batches> batch_bytes_;
   uint64_t lacked_bytes_ = 0;  ///< When they were last known.
   /// Of a disk that was full, until it has heard what it lacks.

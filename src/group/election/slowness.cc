@@ -22,9 +22,9 @@ constexpr Duration kLongestWaitBesideCopies = 4s;
 
 }  // namespace
 
-void Complaint::note(bool is_seen, Instant now) {
+void Complaint::note(bool is_seen, Instant now, bool is_excused) {
   seen_since_ = is_seen ? std::optional(seen_since_.value_or(now)) : std::nullopt;
-  if (!seen_since_ || (!stands_ && now - *seen_since_ < kComplaintAfter)) {
+  if (!seen_since_ || (!stands_ && (is_excused || now - *seen_since_ < kComplaintAfter))) {
     stands_ = stands_ && now - last_upheld_ < probation_;
     return;
   }
@@ -35,7 +35,8 @@ void Complaint::note(bool is_seen, Instant now) {
   last_upheld_ = now;
 }
 
-Slowness SlownessWatch::judge(Duration oldest_job) {
+Slowness SlownessWatch::judge(Duration oldest_job, bool loads_another) {
+  (loaded_ <<= 1)[0] = loads_another;
   watch_disk(oldest_job);
   watch_connections();
   return disk_.stands() ? Slowness::kDisk : has_slow_network() ? Slowness::kNetwork : Slowness::kNone;
@@ -77,7 +78,7 @@ Members SlownessWatch::faltering() const {
 void SlownessWatch::watch_disk(Duration oldest_job) {
   Duration longest = std::max(context_.book.save_time(), oldest_job);
   for (const MemberId member : context_.listed) longest = std::max(longest, context_.last_save_of(member));
-  disk_.note(is_outpaced(context_.self, kSlowSave), context_.now());
+  disk_.note(is_outpaced(context_.self, kSlowSave), context_.now(), is_only_busy());
 
   if (!context_.book.is_idle()) last_saving_ = context_.now();
   const Duration idle = context_.now() - last_saving_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+
 #include "group/context.h"
 
 namespace relaymesh::group {
@@ -14,7 +16,8 @@ inline constexpr Duration kLongestSave = 1500ms;
 /// may be all that ended it, and for longer with each relapse.
 class Complaint {
  public:
-  void note(bool is_seen, Instant now);
+  /// While it `is_excused`, the fault goes on lasting, but does not begin to count.
+  void note(bool is_seen, Instant now, bool is_excused = false);
   [[nodiscard]] bool stands() const { return stands_; }
 
  private:
@@ -30,7 +33,12 @@ class SlownessWatch {
   explicit SlownessWatch(MemberContext& context) : context_(context) {}
 
   /// Comes with each heartbeat. `oldest_job` is the age of the oldest disk job under way.
-  Slowness judge(Duration oldest_job);
+  /// `loads_another` is whether a second holder is at work on a backlog of this member's writes.
+  Slowness judge(Duration oldest_job, bool loads_another);
+  /// Its writes have lately kept a second holder at work for so much of the time that no disk is far quicker at them.
+  /// Its votes still take far longer than that holder's, since only an owner has several writes for them to wait
+  /// behind.
+  [[nodiscard]] bool is_only_busy() const { return kSlowerBy * loaded_.count() > loaded_.size(); }
   /// The members whose connection cannot carry what this one sends them.
   [[nodiscard]] Members clogged() const;
   /// The members whose disk may have just begun to hang. That cannot wait for a complaint, and is not reported.
@@ -47,6 +55,7 @@ class SlownessWatch {
   Complaint disk_;
   std::map<MemberId, Complaint> connections_;
   Instant last_saving_;
+  std::bitset<20> loaded_;  ///< `loads_another`, at each of the last heartbeats.
 };
 
 }  // namespace relaymesh::group

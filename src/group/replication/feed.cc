@@ -174,6 +174,8 @@ void Feed::on_applied(const Applied& applied) {
 
 bool Feed::is_ready() const { return applied_.is_adopted && lag() <= 4 * kWindowBytes; }
 
+bool Feed::is_loaded() const { return applied_.is_adopted && lag() >= kShipmentBytes; }
+
 uint64_t Feed::lag() const { return source_.log.tip() - std::min(source_.log.tip(), applied_.position); }
 
 uint64_t Feed::free_bytes() const { return applied_.free_bytes - std::min(applied_.free_bytes, lag()); }

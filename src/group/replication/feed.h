@@ -45,6 +45,8 @@ class Feed {
   [[nodiscard]] const store::SegmentLengths& skipped() const { return fill_.skipped(); }
   /// The copy is whole, and no further behind than its window.
   [[nodiscard]] bool is_ready() const;
+  /// The member is at work on a whole shipment of operations, or more.
+  [[nodiscard]] bool is_loaded() const;
   /// The length of the operations that the member has yet to apply.
   [[nodiscard]] uint64_t lag() const;
   /// Of the member's disk, once it has applied them.
