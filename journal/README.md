@@ -266,7 +266,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Three forks come though the receiver's disk is sound (open)](bugs/forks-with-one-sound-disk.md)
 - [Two half-received batches keep each other out](bugs/two-saved-parts-block-each-other.md)
 - [Two mixers can draw dependent weights (open)](bugs/mixers-draw-dependent-weights.md)
-- [Two very slow disks of three stop the sound member's shards (partly open)](bugs/two-slow-disks-stop-a-shard.md)
 - [`group create` pauses a gateway that has a stoppable backlog (open)](bugs/group-create-pauses-with-a-stoppable-backlog.md)
 - [`history` misses or shortens a brief outage of a group](bugs/history-shortens-a-groups-outage.md)
 - [`infeasible` came late, and batches crossed the broken cut](bugs/late-refusals.md)
@@ -911,6 +910,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Two pauses of a group that were seen once, and did not repeat](bugs/two-unexplained-pauses-of-a-group.md)
 - [Two peers' batches of one name in one folder: one was lost](bugs/two-peers-one-folder.md)
 - [Two restarts left a shard unserved when the disks were over half full](bugs/two-restarts-wedge-half-full-group.md)
+- [Two very slow disks of three stopped shards](bugs/two-slow-disks-stop-a-shard.md)
 - [Under `--collect removed`, a file that `files fetch` asked for is collected](bugs/fetch-request-loses-to-removal.md)
 - [Under `--settle`, a growing file was sent in pieces](bugs/slow-look-cuts-settling.md)
 - [Undoing a thief's map crashed every node, and left no audit line](bugs/undoing-a-thiefs-map-crashes-nodes.md)

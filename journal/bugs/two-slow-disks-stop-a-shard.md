@@ -1,4 +1,4 @@
-# Two very slow disks of three stop the sound member's shards (partly open)
+# Two very slow disks of three stopped shards
 
 - **Found by:** an independent tester (a model), on groups.
 - **Showed:** with syncs of 0.8 s on two members, the third's shard gave no `202` for over 40 s. With all three as slow, the longest gap was 5.8 s.
@@ -10,7 +10,7 @@
 
 We had blamed the second for the first test, whose trace has no change of term at all.
 
-## Still open
+## The slow members' own shards
 
 These are real processes, with one client for each of three shards, for 45 to 70 s.
 
@@ -24,7 +24,7 @@ These are real processes, with one client for each of three shards, for 45 to 70
 With the first fix alone, the sound member's shard gave no answer at 2.1 or 2.7 s.
 The logs of the bad runs before show a third cause. A job of several syncs takes over 5 s, so each slow member counts as hung now and then, and hands its shards on through claims that take many syncs.
 
-It still happens with the redo log. On 0.7.0, in one run of 70 s each, the longest waits of the three shards were:
+It still happened with the redo log. On 0.7.0, in one run of 70 s each, the longest waits of the three shards were:
 
 | Each sync on two members takes | The sound member's shard, s | The others, s |
 |---|---|---|
@@ -33,5 +33,15 @@ It still happens with the redo log. On 0.7.0, in one run of 70 s each, the longe
 | 2.1 s | 8.4 | 33, 49 |
 | 2.7 s | 10.8 | 62, and no answer |
 
-A virtual disk that delays each job does not show it. One that delays each sync does, with the same lines in its log, and `Stalls.NoneForLongInTheShardsOfTwoMembersWhoseSyncsAreVerySlow` is marked with that.
-It is harsher than real processes: shards stop at 0.4 s too, and so does the sound member's. The likely reason is that the simulator's store begins a file every 16 entries, so its jobs make more syncs. Check a fix on real processes as well.
+### The fix
+
+- A disk counts as hung only if a job takes ten times as long as its last vote did, within 5 to 60 s. A disk that was quick until it hung is found as soon as before.
+- A second holder is allowed as long for a job before a follower replaces it, unless its own votes are far slower than that follower's. Three votes' time was too little for the job that begins a journal.
+- With syncs of over 2.5 s, the very first vote outlasts the 5 s. So a member that seems to hang stands aside only for members whose own votes are not about as slow.
+
+On real processes, with their stores in memory, syncs of 2.7 s and batches of 100 kB, the slow members' shards gave one `202` in 70 s before. Afterwards the longest waits were 13.2, 13.5 and 10.8 s, and no shard moved. That is one run each. At 1.4 s neither build stopped there, and both waited up to 7 s.
+
+**Cost.** A slow disk that then hangs is named as hung up to 55 s later, though it goes last as slow meanwhile.
+
+**Test.** `Stalls.NoneForLongInTheShardsOfTwoMembersWhoseSyncsAreVerySlow`, whose virtual disks delay each sync. It used to offer 25 entries a second, which no fix could pass: the simulator's store syncs once for each waiting entry when it begins a journal, so one job took a minute. A real store syncs each file once.
+It now has one client for each shard, as the runs above do, bounds every wait, and allows no change of term.

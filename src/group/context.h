@@ -12,6 +12,9 @@ namespace relaymesh::group {
 inline constexpr Duration kHeartbeatInterval = 100ms;
 inline constexpr Duration kLeastPatience = 400ms;
 inline constexpr Duration kMostPatience = 800ms;
+inline constexpr int kSlowerBy = 4;
+/// A slower second holder would be given up, since one step of a commit can take it twice as long.
+inline constexpr Duration kLongestSave = 1500ms;
 
 /// What a member last heard from another.
 struct Acquaintance {
@@ -92,8 +95,11 @@ class MemberContext {
   }
   /// Its disk would hold the others up, and two of them can do without it.
   [[nodiscard]] bool stands_aside(MemberId member) const {
-    const auto is_fit = [this](MemberId other) {
-      return is_willing(other) && !sites.is_witness(other) && !health_of(other).has_bad_disk();
+    const auto is_fit = [=, this](MemberId other) {
+      // Disks that turn very slow together all seem to hang, until their first votes are written.
+      const bool is_as_slow = !health_of(member).is_full && last_save_of(other) > kLongestSave &&
+                              kSlowerBy * last_save_of(other) > last_save_of(member);
+      return is_willing(other) && !sites.is_witness(other) && !health_of(other).has_bad_disk() && !is_as_slow;
     };
     return health_of(member).has_bad_disk() && std::ranges::count_if(listed, is_fit) >= 2;
   }

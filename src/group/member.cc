@@ -407,7 +407,7 @@ class MemberCore final : public Member {
     const Slowness slowness =
         state_ == State::kTakingPart ? slowness_.judge(watch_.oldest_job(), loads_another) : Slowness::kNone;
     context_.is_only_busy = slowness_.is_only_busy();
-    watch_.set_busy(context_.is_only_busy);
+    watch_.set_pace(context_.book.finished_save_time(), context_.is_only_busy);
     note_health(watch_.health(slowness));
     if (const Members faltering = slowness_.faltering(); std::exchange(context_.faltering, faltering) != faltering)
       unsettled_ = context_.now();

@@ -73,6 +73,8 @@ class Shard final : private TermClaim::Claimant {
   void on_lost(const std::string& reason) override;
   void on_tenure_changed();
   void resign();
+  /// For which the store stays open with no term.
+  [[nodiscard]] Duration longest_suspension() const;
   /// Its copy is damaged, and the other holder's is not known to be.
   [[nodiscard]] bool gives_way() const;
   /// The other holder is known to have no sound one. Its silence does not show that (rule 11).

@@ -1,6 +1,7 @@
 // When a member claims a shard, whom it feeds, and when it hands the shard on.
 #include <utility>
 
+#include "group/election/health.h"
 #include "group/election/placement.h"
 #include "group/election/slowness.h"
 #include "group/shard.h"
@@ -19,7 +20,6 @@ constexpr Duration kLongestSuspension = 2s;
 /// A member that is alive and applies nothing for this long is passed over.
 constexpr Duration kLongestStall = 3s;
 constexpr int kSavesPerAdoption = 8;
-constexpr int kSavesOfAClaim = 3;
 /// A far slower holder leaves the other the time to give it a new stamp twice.
 constexpr int kSavesOfPrecedence = 2 * kSavesPerAdoption;
 constexpr Duration kQuickSave = 250ms;
@@ -84,8 +84,7 @@ void Shard::review(bool is_calm) {
   // An owner ends no term that none could follow. No calm comes while a member is absent.
   if (tenure_ && tenure_->is_serving() && has_quorum)
     review_term(is_calm || context_.goes_last(context_.self) || is_passed_over_);
-  if (tenure_ && !tenure_->is_serving() && !claim_ && now - last_served_ > kLongestSuspension + context_.slack)
-    resign();
+  if (tenure_ && !tenure_->is_serving() && !claim_ && now - last_served_ > longest_suspension()) resign();
 
   if (tenure_ ? tenure_->is_open() && !tenure_->is_serving() : owners != nullptr && owners->has_yielded)
     ended_by_owner_ = pledge().record.term;
@@ -93,6 +92,13 @@ void Shard::review(bool is_calm) {
   if (!wants_term || !has_quorum || claim_ || now < next_claim_ || has_rival()) return;
   const bool is_planned = ended_by_owner_ == pledge().record.term;
   claim_ = std::make_unique<TermClaim>(context_, id_, static_cast<Claimant&>(*this), highest_refusal_, is_planned);
+}
+
+Duration Shard::longest_suspension() const {
+  // Each try at a term then takes several votes that wait behind the upload's writes.
+  const bool keeps_upload = context_.host.is_busy(id_) && context_.health == Health{};
+  return kLongestSuspension + context_.slack +
+         (keeps_upload ? kSavesPerAdoption * context_.book.finished_save_time() : Duration());
 }
 
 bool Shard::gives_way() const {
@@ -218,12 +224,11 @@ bool Shard::is_moving(MemberId member, Duration grace) const {
   if (feed->is_loaded() && context_.is_only_busy) grace = std::max(grace, context_.book.save_time());
   const Duration overdue = feed->stalled_for() - kLongestStall - context_.slack - grace;
   if (overdue < 0s) return true;
-  // A follower makes no syncs, so it looks well on a disk that is as slow. It would need that long to stand in.
+  // A follower makes no syncs, so it looks well on a disk that is as slow. It would need as long for the job.
   Members others = tenure_->fed();
   others.erase(member);
   return member == tenure_->second() && !others.empty() && std::ranges::all_of(others, [&](MemberId other) {
-           return context_.last_save_of(other) > kLongestSave &&
-                  overdue < kSavesOfAClaim * context_.last_save_of(other);
+           return !is_far_slower(member, other) && overdue < kSavesInAJob * context_.last_save_of(other);
          });
 }
 

@@ -227,17 +227,30 @@ TEST(Stalls, NoneForLongIfBothOtherMembersDisksAreVerySlow) {
   EXPECT_LT(to_seconds(group.longest_gap[0]), 15);
 }
 
-/// A job of several syncs takes so long that each counts as hung, and hands its shards on.
+/// A job of several syncs takes longer than one on a disk that hangs may, and at worst so does a vote. Each shard has
+/// one client, since a ledger's syncs grow with its backlog, and a store's do not.
 TEST(Stalls, NoneForLongInTheShardsOfTwoMembersWhoseSyncsAreVerySlow) {
-  VirtualGroup group(3, 1);
-  settle(group);
-  ASSERT_EQ(group.member(3)->owner(1), 2);
-  group.sync_times = {{2, 1400ms}, {3, 1400ms}};
-  group.run_traffic(10s);
-  const size_t before = group.confirmed(1);
-  group.run_traffic(15s);
-  known_bug("it stops", [&] { EXPECT_GT(group.confirmed(1), before) << "it stops"; });
-  EXPECT_EQ(group.violation, std::nullopt);
+  for (const Duration sync : {400ms, 1400ms, 2700ms}) {
+    VirtualGroup group(3, 1);
+    settle(group);
+    group.time.run_for(1s);
+    const VirtualGroup::RegisterValues before = group.register_values;
+    group.sync_times = {{2, sync}, {3, sync}};
+    // Enough for each ledger to begin a file and a journal.
+    for (int batch = 0; batch < 26; ++batch) {
+      std::array<size_t, 3> confirmed{};
+      for (group::ShardId shard = 0; shard < 3; ++shard) {
+        confirmed[shard] = group.confirmed(shard);
+        group.append(shard + 1, shard);
+      }
+      const auto is_confirmed = [&](group::ShardId shard) { return group.confirmed(shard) > confirmed[shard]; };
+      ASSERT_TRUE(
+          group.time.run_until([&] { return is_confirmed(0) && is_confirmed(1) && is_confirmed(2); }, 20 * sync))
+          << to_seconds(sync) << ' ' << batch;
+    }
+    EXPECT_TRUE(group.register_values == before);
+    EXPECT_EQ(group.violation, std::nullopt);
+  }
 }
 
 TEST(Stalls, ASlowSecondHolderIsKeptIfTheFollowersDiskIsAsSlow) {

@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kLongestDiskJob = 5s;
 /// On a disk that is seen to work.
-constexpr Duration kLongestSlowJob = 30s;
+constexpr Duration kLongestSlowJob = 60s;
 constexpr Duration kLongestTimeUnlinked = 3s;
 constexpr Duration kSpaceInterval = 1s;
 /// The stores stop taking batches well before this, so as a rule another program has taken the space.
@@ -36,6 +36,7 @@ HealthWatch::HealthWatch(Runtime& runtime, store::DiskPtr disk, bool was_full)
     : runtime_(runtime),
       disk_(std::move(disk)),
       is_full_(was_full),
+      longest_job_(kLongestDiskJob),
       space_timer_(runtime, [this] { measure_space(); }) {
   const uint64_t free_bytes = disk_->free_bytes().value_or(0);
   if (was_full) judge_space(free_at_start_.emplace(free_bytes));
@@ -44,6 +45,11 @@ HealthWatch::HealthWatch(Runtime& runtime, store::DiskPtr disk, bool was_full)
 
 void HealthWatch::set_linked(bool is_linked) {
   unlinked_since_ = is_linked ? std::nullopt : std::optional(unlinked_since_.value_or(now()));
+}
+
+void HealthWatch::set_pace(Duration last_save, bool is_only_busy) {
+  longest_job_ =
+      is_only_busy ? kLongestSlowJob : std::clamp(kSavesInAJob * last_save, kLongestDiskJob, kLongestSlowJob);
 }
 
 void HealthWatch::set_batch_bytes(std::optional<Batches> bytes) {
@@ -62,7 +68,7 @@ void HealthWatch::count_as_full() {
 Health HealthWatch::health(Slowness slowness) const {
   const bool is_unlinked = unlinked_since_ && now() - *unlinked_since_ > kLongestTimeUnlinked;
   return {.is_full = is_full_,
-          .is_stalled = oldest_job() > (is_busy_ ? kLongestSlowJob : kLongestDiskJob),
+          .is_stalled = oldest_job() > longest_job_,
           .goes_last = is_unlinked || slowness != Slowness::kNone,
           .slowness = slowness};
 }

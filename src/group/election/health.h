@@ -9,6 +9,9 @@
 
 namespace relaymesh::group {
 
+/// The longest disk job, which begins a journal, makes as many syncs as up to this many writes of the pledges.
+inline constexpr int kSavesInAJob = 10;
+
 /// Empty if nothing is wrong.
 std::string describe(const Health& health);
 
@@ -20,8 +23,9 @@ class HealthWatch final : public Runtime {
   HealthWatch(Runtime& runtime, store::DiskPtr disk, bool was_full);
 
   void set_linked(bool is_linked);
-  /// As `SlownessWatch::is_only_busy`. Its jobs may then take longer, since they wait for each other.
-  void set_busy(bool is_busy) { is_busy_ = is_busy; }
+  /// A job may take longer on a disk that has lately ended a slow write of the pledges, or `is_only_busy` as in
+  /// `SlownessWatch`.
+  void set_pace(Duration last_save, bool is_only_busy);
   /// The bytes in the shards that this member has copies of, and in the others that it should have.
   struct Batches {
     uint64_t held = 0;
@@ -52,7 +56,7 @@ class HealthWatch final : public Runtime {
   std::shared_ptr<std::multiset<Instant>> jobs_ = std::make_shared<std::multiset<Instant>>();
   Instant full_until_;
   bool is_full_ = false;
-  bool is_busy_ = false;
+  Duration longest_job_;  ///< That is no sign of a hang.
   std::optional<Batches> batch_bytes_;
   uint64_t lacked_bytes_ = 0;  ///< When they were last known.
   /// Of a disk that was full, until it has heard what it lacks.

@@ -59,6 +59,7 @@ class PledgeBook {
   [[nodiscard]] bool is_idle() const { return queue_.is_idle(); }
   /// What the last write took, with its two syncs, or the one under way if that is longer.
   [[nodiscard]] Duration save_time() const { return is_idle() ? took_ : std::max(took_, runtime_.now() - began_); }
+  [[nodiscard]] Duration finished_save_time() const { return took_; }
 
   Pledges pledges;
 

@@ -6,11 +6,8 @@
 
 namespace relaymesh::group {
 
-inline constexpr int kSlowerBy = 4;
 /// By then the others have begun the same write of their pledges, and would have shown that theirs is slow too.
 inline constexpr Duration kFalteringSave = 750ms;
-/// A slower second holder would be given up, since one step of a commit can take it twice as long.
-inline constexpr Duration kLongestSave = 1500ms;
 
 /// A fault that counts once it has lasted. It counts for a while after it has ended too, since relief from its load
 /// may be all that ended it, and for longer with each relapse.
