@@ -81,8 +81,10 @@ class Shard final : private TermClaim::Claimant {
   [[nodiscard]] bool has_the_last_copy() const;
   /// Its own copy is damaged, and a follower's is ready and not known to be.
   [[nodiscard]] bool has_sounder_follower() const;
-  /// The last copy may pass its damage on only once each other copy has been asked for those bytes. Returns whether
-  /// that is under way, with the store closed.
+  /// For a damaged copy: the other holder is silent, and the next one needs a copy that must not be made from this.
+  [[nodiscard]] bool is_held_up_by_damage() const;
+  /// A damaged copy that has no sound holder to give way to asks each other copy for those bytes. Only after that may
+  /// the last copy pass its damage on. Returns whether the asking is under way, with the store closed.
   bool review_repair();
   /// For one that should have a copy.
   [[nodiscard]] bool awaits_feed(MemberId member) const;

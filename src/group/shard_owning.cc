@@ -120,6 +120,13 @@ bool Shard::has_the_last_copy() const {
   return theirs->record.term >= record.term && (theirs->holding.is_damaged || !theirs->holding.counts_for(record));
 }
 
+bool Shard::is_held_up_by_damage() const {
+  if (stance_of(pledge().record.other_holder(context_.self)) != nullptr) return false;
+  const Feed* feed = tenure_ ? tenure_->feed_of(tenure_->second()) : nullptr;
+  // The feeds end with the store, as the repair becomes due.
+  return !donors_.empty() || (feed != nullptr && feed->awaits_adoption());
+}
+
 bool Shard::review_repair() {
   if (repair_) {
     for (const MemberId donor : Members(donors_)) {
@@ -131,7 +138,7 @@ bool Shard::review_repair() {
     return true;
   }
   if (!holding().is_damaged) former_donors_.clear();
-  if (!holding().is_damaged || !may_follow_record() || !has_the_last_copy()) {
+  if (!holding().is_damaged || !may_follow_record() || !(has_the_last_copy() || is_held_up_by_damage())) {
     donors_.clear();
     return false;
   }

@@ -106,6 +106,8 @@ TEST_P(DamagedCopy, DoesNotReplaceThatOfAHolderWhichIsPausedAfterARestartOfAll) 
 
 TEST_P(DamagedCopy, WaitsForTheOtherHolderAndSaysSo) {
   damage(owner);
+  // Otherwise the follower would have the bytes that the owner lacks.
+  if (GetParam() != "journal") damage(follower);
   group.kill(follower);
   group.start(follower);
   ASSERT_TRUE(group.time.run_until([&] { return group.member(follower)->report().waits_for.empty(); }, 1s));
@@ -126,7 +128,12 @@ TEST_P(DamagedCopy, IsHandedToASoundFollowerThoughTheOtherHolderIsAway) {
   group.kill(second);
   group.time.run_for(10s);
   ASSERT_TRUE(is_sound(follower));
-  known_bug("it waits", [&] { EXPECT_TRUE(group.member(follower)->report().shards[kShard].is_served) << "it waits"; });
+  const auto check = [&] { EXPECT_TRUE(group.member(follower)->report().shards[kShard].is_served) << "it waits"; };
+  // Only the journal says what the right bytes are.
+  GetParam() == "journal" ? known_bug("it waits", check) : check();
+  group.start(second);
+  settle();
+  expect_three_sound_copies();
 }
 
 TEST_P(DamagedCopy, IsServedOnceTheOtherHolderIsRemoved) {
