@@ -575,6 +575,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A shortage of descriptors was taken for damage](bugs/shortage-taken-for-damage.md)
 - [A silence still counted after its test had been answered](bugs/answered-silence-still-counts.md)
 - [A site that had only very slow disks stopped the group](bugs/slow-site-stops-a-group.md)
+- [A site that returned over a narrow line held receipts up](bugs/returning-site-holds-receipts-up.md)
 - [A slow `rm -r` of many files passed for a reader](bugs/slow-rm-passes-for-a-reader.md)
 - [A slow member's network cut off a multipart request again and again](bugs/slow-member-cuts-off-multipart.md)
 - [A slow reader's download ended short](bugs/slow-download-is-cut.md)

@@ -28,8 +28,8 @@ Two seconds hold a split vote or a slow opening, but not both. The simulator agr
 ## A site that returns
 
 The longest pauses came when a cut healed: 2 to 10 s, through our small program, whose rate we did not measure. The separate machines, with their faster network, had at most 1.2 s.
-An owner ends its term as soon as a member of the returning site has a *ready* copy, and a copy is ready while up to 32 MiB behind. Nothing is confirmed until that member has the rest, and all shards do this at once over one line.
-`Stalls.NoneOverTwoSecondsIfASiteReturnsOverANarrowLine` is marked with it: 4 MiB at 10 Mbit/s stop a shard for 3.7 s.
+An owner ended its term as soon as a member of the returning site had a *ready* copy, and a copy is ready while up to 32 MiB behind. Nothing was confirmed until that member had the rest, and all shards did this at once over one line.
+That is [fixed](bugs/returning-site-holds-receipts-up.md).
 
 ## Options
 
@@ -40,7 +40,6 @@ None was built, since none is both small and plainly safe.
 | Ask etcd again sooner than after 400 ms | A few tenths of a second, after a split vote only | Every claim multiplies its calls to an etcd that is merely slow |
 | Read the journal while the claim runs | Up to the claim's length, about 0.3 s | The copy is still being written until the votes are in |
 | Keep the store open at the second holder | The whole opening | The store knows nothing of groups, and the memory doubles |
-| Let a returning site hold only once it is nearly level | The pause at its return | Behind a busy shard it may never be, and the shard would go on confirming in one site. The limit must come from the line's measured rate |
 
 ## Not explained
 

@@ -105,6 +105,7 @@ class Shard final : private TermClaim::Claimant {
   [[nodiscard]] bool has_wanted_copies() const;
   /// It is in another site that does not count as lost, so no member of this one may be chosen before it (rule 13).
   [[nodiscard]] bool is_fed_in_another_site(MemberId member) const;
+  [[nodiscard]] bool second_will_do() const;
   /// A follower that could be second holder at once, or else the present one.
   [[nodiscard]] MemberId best_ready(const Members& roster) const;
   /// This tenure has served in the latest record's term.

@@ -293,15 +293,26 @@ bool Shard::is_fed_in_another_site(MemberId member) const {
       context_.works_in_another_site(member) && !too_slow_.contains(member) ? tenure_->feed_of(member) : nullptr;
   if (feed == nullptr || feed->awaits_adoption() || !is_moving(member)) return false;
   // One that lags is waited for, unless its site has yet to catch up.
-  return feed->is_ready() || context_.sites.spans(pledge().record);
+  return feed->has_closed_in() || context_.sites.spans(pledge().record);
+}
+
+bool Shard::second_will_do() const {
+  const MemberId second = tenure_->second();
+  return context_.is_staying(second) && context_.is_prompt(second) && is_moving(second);
 }
 
 MemberId Shard::best_ready(const Members& roster) const {
   const auto is_across = [&](MemberId member) { return roster.contains(member) && is_fed_in_another_site(member); };
   const auto across = std::ranges::find_if(order_, is_across);
+  // The shard would confirm nothing until the new second holder was level.
+  const bool can_wait = second_will_do() && !context_.is_slow(tenure_->second());
+  const auto is_near = [&](MemberId member) {
+    const Feed* feed = tenure_->feed_of(member);
+    return can_wait && member != tenure_->second() ? feed->has_closed_in() : feed->is_ready();
+  };
   const auto is_fit = [&](MemberId member) {
-    return roster.contains(member) && is_moving(member) && tenure_->feed_of(member)->is_ready() &&
-           context_.is_prompt(member) && (across == order_.end() || is_across(member));
+    return roster.contains(member) && is_moving(member) && is_near(member) && context_.is_prompt(member) &&
+           (across == order_.end() || is_across(member));
   };
   auto best =
       std::ranges::find_if(order_, [&](MemberId member) { return is_fit(member) && !too_slow_.contains(member); });
@@ -346,7 +357,6 @@ bool Shard::second_leads_to_first() const {
 void Shard::review_term(bool is_calm) {
   const MemberId second = tenure_->second();
   const MemberId best = best_ready(pledge().record.roster);
-  const bool second_will_do = context_.is_staying(second) && context_.is_prompt(second) && is_moving(second);
   const bool regains_site = !context_.sites.spans(pledge().record) && is_fed_in_another_site(best);
   const bool is_outpaced = context_.is_slow(context_.self) && !context_.goes_last(second);
   const bool may_choose = is_calm && context_.now() >= next_choice_ && !is_outpaced && !context_.is_slow(best);
@@ -356,12 +366,12 @@ void Shard::review_term(bool is_calm) {
                                    context_.last_save_of(second) > kSlowerBy * context_.last_save_of(best));
   // The term after a change of roster ends the wait for the former one.
   if (next_roster() != pledge().record.roster || pledge().record.former != pledge().record.roster ||
-      (best != second && (may_choose || !second_will_do || is_quicker || regains_site))) {
+      (best != second && (may_choose || !second_will_do() || is_quicker || regains_site))) {
     return tenure_->suspend();
   }
   // It can give way only to a holder.
   if (has_sounder_follower()) return tenure_->suspend();
-  if (!second_will_do || !tenure_->is_open() || !tenure_->feed_of(second)->is_ready()) return;
+  if (!second_will_do() || !tenure_->is_open() || !tenure_->feed_of(second)->is_ready()) return;
   // The next owner would find no second holder.
   if (context_.sites.is_witness(context_.self) && order_.size() < 2) return;
   // A more even load is not worth two claims on a slow disk.

@@ -338,7 +338,30 @@ TEST(Stalls, NoneOverTwoSecondsIfASiteReturnsOverANarrowLine) {
   }
   group.run_traffic(5s);
   EXPECT_TRUE(confirms_within(group, 2s));
-  known_bug("too late", [&] { EXPECT_LT(to_seconds(group.longest_gap[0]), 2) << "too late"; });
+  EXPECT_LT(to_seconds(group.longest_gap[0]), 2);
+  EXPECT_TRUE(group.run_until_whole({1, 2, 3, 4, 5}));
+}
+
+TEST(Stalls, NoneOverTwoSecondsIfAMemberReturnsOverANarrowLineThatItsShardKeepsBusy) {
+  for (const auto& [sites, all] : {std::pair{"---", group::Members{1, 2, 3}}, {"ababw", {1, 2, 3, 4, 5}}}) {
+    VirtualGroup group(layout(sites), 1);
+    settle(group, all);
+    const Bytes bulk(60'000, 1);
+    for (int step = 0; step < 400; ++step) {
+      for (const MemberId id : {2, 4}) {
+        group.port_mbps[id] = 10;
+        if (step == 0 || step == 100) group.isolate(id, step == 0);
+      }
+      if (step == 100) group.longest_gap = {};
+      for (const MemberId id : all) {
+        if (group.member(id)->owner(0) != id) continue;
+        ASSERT_TRUE(group.disk_of_store(id, 0)->create("bulk").value()->write(0, std::array{ByteView(bulk)}));
+      }
+      group.run_traffic(100ms);
+    }
+    EXPECT_LT(to_seconds(group.longest_gap[0]), 2) << sites;
+    EXPECT_TRUE(group.is_whole(all)) << sites;
+  }
 }
 
 TEST(Stalls, NoneWhileAnotherMemberHasTheRelaysThatTheOwnerLacks) {

@@ -107,9 +107,14 @@ Members SlownessWatch::clogged() const {
   return members;
 }
 
-/// One clogged connection among several is the fault of its far end, and more are the sender's.
+/// One clogged connection among several is the fault of its far end, and more are the sender's. Those to one other
+/// site count as one, since they share the line to it.
 bool SlownessWatch::has_slow_network() const {
-  return clogged().size() > 1 || std::ranges::any_of(context_.listed, [&](MemberId member) {
+  const Members far_ends = clogged();
+  const bool is_one_line = std::ranges::all_of(far_ends, [&](MemberId member) {
+    return context_.sites.are_apart(context_.self, member) && !context_.sites.are_apart(*far_ends.begin(), member);
+  });
+  return (far_ends.size() > 1 && !is_one_line) || std::ranges::any_of(context_.listed, [&](MemberId member) {
            const Heartbeat* said = context_.heard(member);
            return said != nullptr && said->heard.size() > 1 && said->clogged == Members{context_.self};
          });

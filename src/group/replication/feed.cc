@@ -170,6 +170,18 @@ void Feed::on_applied(const Applied& applied) {
   applied_ = applied;
   if (std::exchange(awaits_settled_, false)) fill_.skip(recorder_->contents(), applied.settled);
   fill_.hear(applied.is_mending, applied.differences);
+  if (applied.is_adopted && !has_closed_in_) review_lap();
+}
+
+// Each lap carries what was written during the one before, so the laps shrink while the line has room to spare.
+void Feed::review_lap() {
+  const Instant now = context_.now();
+  has_closed_in_ = lag() <= kShipmentBytes / 4;
+  if (!lap_) lap_ = {source_.log.tip(), now};
+  if (has_closed_in_ || applied_.position < lap_->end) return;
+  const Duration took = now - lap_->began;
+  has_closed_in_ = took <= kLongestLag || took + took / 8 >= lap_->last_took;
+  lap_ = {source_.log.tip(), now, took};
 }
 
 bool Feed::is_ready() const { return applied_.is_adopted && lag() <= 4 * kWindowBytes; }

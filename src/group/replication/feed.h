@@ -45,6 +45,8 @@ class Feed {
   [[nodiscard]] const store::SegmentLengths& skipped() const { return fill_.skipped(); }
   /// The copy is whole, and no further behind than its window.
   [[nodiscard]] bool is_ready() const;
+  /// It is ready, and has made up what it missed, or as much of that as it can while the store goes on writing.
+  [[nodiscard]] bool has_closed_in() const { return has_closed_in_ && is_ready(); }
   /// The member is at work on a whole shipment of operations, or more.
   [[nodiscard]] bool is_loaded() const;
   /// The length of the operations that the member has yet to apply.
@@ -62,6 +64,14 @@ class Feed {
     std::optional<DigestComparison> comparison;
   };
 
+  /// The member's way to where the log ended as it set out.
+  struct Lap {
+    Position end = 0;
+    Instant began;
+    Duration last_took = Duration::max();
+  };
+
+  void review_lap();
   void ship(Shipment shipment);
   void read(const Fill::Read& next);
   void ship_reading();
@@ -85,6 +95,8 @@ class Feed {
   Instant last_shipped_;
   /// Of the last shipment with operations. A nudge must not put off those that wait.
   Instant last_carried_;
+  std::optional<Lap> lap_;  ///< From its adoption on.
+  bool has_closed_in_ = false;
 
   Fill fill_;
   std::shared_ptr<Reading> reading_;  ///< Until its place among the operations comes.
