@@ -209,7 +209,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A batch that is pending before one with `Batch-Sent-Before` can end void](bugs/sent-before-spares-a-signed-batch.md)
 - [A clock that has stepped often silences its gateway (open)](bugs/often-stepped-clock-silences-its-gateway.md)
 - [A coordinator that was down while a thief's maps were undone keeps them as those versions (open)](bugs/absent-coordinator-keeps-a-thiefs-maps.md)
-- [A fast clock at one takeover blocks the next (open)](bugs/fast-clock-at-a-takeover-blocks-the-next.md)
 - [A fault that could not be avoided held a session on stripes, whatever they cost](bugs/stripes-whatever-they-cost.md)
 - [A follower that stays too slow leaves its shard with two copies (open)](bugs/slow-follower-leaves-two-copies.md)
 - [A forgotten void batch stops a restored sender for good](bugs/forgotten-void-stops-a-restored-sender.md)
@@ -351,6 +350,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A displaced gateway confirmed a collection](bugs/displaced-confirms-collection.md)
 - [A drained relay that had stopped used up z](bugs/retired-relay-uses-up-z.md)
 - [A dropped file that the bank submitted again was held again after a restart](bugs/folders-hold-resubmitted.md)
+- [A fast clock at one takeover blocked the next](bugs/fast-clock-at-a-takeover-blocks-the-next.md)
 - [A feasible session got `422` as its peer came back](bugs/peer-return-gives-wrong-422.md)
 - [A file in doubt that was put back went to `failed` again](bugs/file-put-back-fails-again.md)
 - [A file in doubt was collected once a clean-up had removed it](bugs/missing-file-ends-a-doubt.md)

@@ -104,8 +104,10 @@ class Group final : private group::Host {
     return shards_[shard].summary.has_cut_off_peer;
   }
   [[nodiscard]] std::vector<group::ShardId> shards_carried_without(const std::vector<NodeId>& relays) override;
-  [[nodiscard]] bool is_fenced() const override {
-    return std::ranges::any_of(shards_, [](const Shard& shard) { return shard.summary.is_fenced; });
+  [[nodiscard]] std::optional<uint64_t> fencing_era() const override {
+    std::optional<uint64_t> latest;
+    for (const Shard& shard : shards_) latest = std::max(latest, shard.summary.fencing_era);
+    return latest;
   }
   [[nodiscard]] uint64_t store_format(group::ShardId shard) const override {
     return shards_[shard].summary.store_format;

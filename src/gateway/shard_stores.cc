@@ -1,6 +1,7 @@
 #include "gateway/shard_stores.h"
 
 #include "custody/loaded_store.h"
+#include "custody/named_era.h"
 
 namespace relaymesh::gateway {
 
@@ -59,7 +60,7 @@ void ShardStores::serve(group::ShardId shard) { gateway_.stores().set(shard, sha
 void ShardStores::close(group::ShardId shard) {
   gateway_.stores().set(shard, nullptr);
   shards_[shard].custody.reset();
-  shards_[shard].is_fenced = false;
+  shards_[shard].fencing_era.reset();
   std::exchange(shards_[shard].awaited_jobs, {});
   summarise();
 }
@@ -113,13 +114,13 @@ ShardSummary ShardStores::summary_of(Shard& shard) {
   const bool is_served = gateway_.stores().served()[shard.opening.shard] && gateway_.has_endpoint();
   if (is_served && shard.now() >= shard.next_look_for_fences) {
     shard.next_look_for_fences = shard.now() + 1s;
-    shard.is_fenced = is_fenced(custody);
+    shard.fencing_era = fencing_era(custody);
   }
   const std::optional<std::string> failure = custody.disk_stats().failure;
   return {.opening = shard.opening,
           .briefing = encode(custody.briefing()),
           .has_cut_off_peer = is_served && has_cut_off_peer(custody),
-          .is_fenced = shard.is_fenced,
+          .fencing_era = shard.fencing_era,
           .store_format = custody.label_format(),
           .batch_bytes = custody.batch_bytes(),
           .yield = custody.yield(),
@@ -133,15 +134,19 @@ bool ShardStores::has_cut_off_peer(const custody::Custody& custody) const {
   });
 }
 
-bool ShardStores::is_fenced(const custody::Custody& custody) const {
+std::optional<uint64_t> ShardStores::fencing_era(const custody::Custody& custody) const {
   const std::string cause = custody::fenced_cause(gateway_.name_of(gateway_.self()));
-  const auto refuses_to_take = [&](NodeId to) {
-    // A session with several channels tells their outboxes of a refusal. Any other keeps the cause.
-    return custody.outbox_stats(to).problem.ends_with(cause) || gateway_.session(to).aborts.last_cause.ends_with(cause);
+  std::optional<uint64_t> latest;
+  const auto heed = [&](std::string_view problem) {
+    if (problem.ends_with(cause)) latest = std::max(latest.value_or(0), custody::era_named_in(problem));
   };
-  const auto refuses_to_give = [&](NodeId from) { return custody.inbox_stats(from).problem == cause; };
-  return std::ranges::any_of(custody.outbox_peers(), refuses_to_take) ||
-         std::ranges::any_of(custody.inbox_peers(), refuses_to_give);
+  for (const NodeId to : custody.outbox_peers()) {
+    // A session with several channels tells their outboxes of a refusal. Any other keeps the cause.
+    heed(custody.outbox_stats(to).problem);
+    heed(gateway_.session(to).aborts.last_cause);
+  }
+  for (const NodeId from : custody.inbox_peers()) heed(custody.inbox_stats(from).problem);
+  return latest;
 }
 
 }  // namespace relaymesh::gateway

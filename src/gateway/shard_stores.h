@@ -17,7 +17,7 @@ struct ShardSummary {
   Opening opening;
   Bytes briefing;
   bool has_cut_off_peer = false;
-  bool is_fenced = false;
+  std::optional<uint64_t> fencing_era;
   uint64_t store_format = 0;
   uint64_t batch_bytes = 0;
   store::Yield yield;
@@ -85,13 +85,13 @@ class ShardStores {
     size_t holds = 0;
     /// A look goes through every session.
     Instant next_look_for_fences;
-    bool is_fenced = false;
+    std::optional<uint64_t> fencing_era;
   };
 
   void apply_map();
   [[nodiscard]] network::MapPtr map_for(group::ShardId shard) const;
   [[nodiscard]] bool has_cut_off_peer(const custody::Custody& custody) const;
-  [[nodiscard]] bool is_fenced(const custody::Custody& custody) const;
+  [[nodiscard]] std::optional<uint64_t> fencing_era(const custody::Custody& custody) const;
   ShardSummary summary_of(Shard& shard);
 
   Gateway& gateway_;

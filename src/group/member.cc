@@ -7,6 +7,7 @@
 #include "group/election/balance.h"
 #include "group/election/catch_up.h"
 #include "group/election/change.h"
+#include "group/election/clocks.h"
 #include "group/election/dead_ends.h"
 #include "group/election/health.h"
 #include "group/election/lag.h"
@@ -149,10 +150,9 @@ class MemberCore final : public Member {
   }
 
   void take_over(const Members& stopped, std::function<void(Status)> done) override {
-    const Result<Directory> next =
-        knows_its_group() && state_ != State::kFailed
-            ? taken_over(directory(), census(), context_.self, stopped, context_.runtime.wall_time())
-            : fail("this member has no sound disk of the group's. Ask another");
+    const Result<Directory> next = knows_its_group() && state_ != State::kFailed
+                                       ? taken_over(directory(), census(), context_.self, stopped, clocks_.median())
+                                       : fail("this member has no sound disk of the group's. Ask another");
     if (!next) return context_.post([done, refusal = next.error()] { done(tl::unexpected(refusal)); });
     adopt(*next);
     context_.book.save([done] { done({}); });
@@ -374,6 +374,7 @@ class MemberCore final : public Member {
     const bool is_asking = asks_anew(other.said, heartbeat);
     dead_ends_.hear(from, heartbeat);
     balancer_.hear(heartbeat.balance);
+    if (heartbeat.clock) clocks_.hear(from, *heartbeat.clock);
     other.said = std::move(heartbeat);
     other.has_hung_up = other.is_given_up = false;
     if (state_ == State::kTakingPart) {
@@ -471,7 +472,10 @@ class MemberCore final : public Member {
     heartbeat.promised_bytes = steward_.news().use.unwritten;
     heartbeat.room = steward_.news();
     if (!succession_ || !succession_->is_saving_inventory()) heartbeat.inventory = inventory_to_show(context_);
-    heartbeat.is_fenced = context_.host.is_fenced();
+    const std::optional<uint64_t> fencing_era = context_.host.fencing_era();
+    heartbeat.is_fenced = fencing_era.has_value();
+    heartbeat.fencing_era = fencing_era.value_or(0);
+    heartbeat.clock = context_.runtime.wall_time();
     heartbeat.has_leftovers = context_.host.has_leftovers();
     for (const auto& [member, other] : context_.others) {
       if (context_.heard(member) != nullptr && !keeps_out(other.said))
@@ -620,6 +624,7 @@ class MemberCore final : public Member {
   std::array<double, kShards> weights_{};
   Placement placement_;
   Balancer balancer_;
+  Clocks clocks_{context_.runtime};
   Lag lag_;
   Stalls stalls_;
   std::vector<Listing> reachable_;

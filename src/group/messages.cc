@@ -59,6 +59,9 @@ struct Extensions<Heartbeat> {
   static constexpr uint64_t kStall = 20;
   static constexpr uint64_t kStoreFormat = 21;
   static constexpr uint64_t kOffers = 22;
+  static constexpr uint64_t kFencingEra = 23;
+  static constexpr uint64_t kClock = 24;
+  static constexpr uint64_t kLatestMs = uint64_t{1} << 48;
 
   /// In the order of the tags, or the reader refuses it.
   static void write(Writer& out, const Heartbeat& heartbeat) {
@@ -87,6 +90,9 @@ struct Extensions<Heartbeat> {
     if (heartbeat.stall > 0s) write_extension(out, kStall, [&](Writer& value) { value.varint(heartbeat.stall / 1ms); });
     put_extension(out, kStoreFormat, heartbeat.store_format);
     if (!heartbeat.offers.empty()) put_extension(out, kOffers, heartbeat.offers);
+    if (heartbeat.fencing_era > 0) put_extension(out, kFencingEra, heartbeat.fencing_era);
+    if (const Duration clock = heartbeat.clock.value_or(WallTime()).time_since_epoch(); clock > 0s)
+      write_extension(out, kClock, [&](Writer& value) { value.varint(clock / 1ms); });
   }
   static void read(Reader& in, Heartbeat& heartbeat) {
     heartbeat.is_too_old = true;
@@ -107,6 +113,8 @@ struct Extensions<Heartbeat> {
       if (tag == kFailed) get_extension(value, heartbeat.health.has_failed);
       if (tag == kStoreFormat) get_extension(value, heartbeat.store_format);
       if (tag == kOffers) get_extension(value, heartbeat.offers);
+      if (tag == kFencingEra) get_extension(value, heartbeat.fencing_era);
+      if (tag == kClock) heartbeat.clock = WallTime(static_cast<int64_t>(std::min(value.varint(), kLatestMs)) * 1ms);
       for (ShardId shard = 0; tag == kFilling && shard < kShards; ++shard)
         heartbeat.shards[shard].filling_for = static_cast<int64_t>(std::min<uint64_t>(value.varint(), UINT32_MAX)) * 1s;
       if (tag != kPace) return;

@@ -144,11 +144,13 @@ struct Heartbeat {
   bool has_leftovers = false;
   Balance balance;
   Contacts contacts;
-  bool is_fenced = false;          ///< As `Host::is_fenced`.
+  bool is_fenced = false;          ///< It has a `Host::fencing_era`.
   Duration stall{};                ///< As `Stalls::own`.
   std::vector<ShardId> dead_ends;  ///< As `DeadEnds::shards`.
   uint64_t store_format = 0;       ///< As `Host::newest_store_format`.
   std::vector<ShardId> offers;     ///< As `DeadEnds::offers`. A member of 0.7.0 or earlier makes none.
+  uint64_t fencing_era = 0;
+  std::optional<WallTime> clock;  ///< A member of 0.7.0 or earlier does not say.
 
   /// Set in reading: it has no `store_format`, so a release before 0.5.0 sent it. Those of 0.5.0 and 0.6.0 look alike.
   bool is_too_old = false;

@@ -103,8 +103,9 @@ class Host {
   [[nodiscard]] virtual bool has_cut_off_peer(ShardId shard) const = 0;
   /// The shards that have sessions, all of which meet the cut condition on the map without these relays.
   [[nodiscard]] virtual std::vector<ShardId> shards_carried_without(const std::vector<NodeId>& relays) = 0;
-  /// A peer of one of the open stores refuses it, since it has heard of a later takeover.
-  [[nodiscard]] virtual bool is_fenced() const = 0;
+  /// Set if a peer of one of the open stores refuses it, since it has heard of a later takeover. It is the latest era
+  /// that such a peer has named, or zero.
+  [[nodiscard]] virtual std::optional<uint64_t> fencing_era() const = 0;
   /// Formats since 0.4.1 are numbered from 1. These are the newest that the open store has, and that this release
   /// reads.
   [[nodiscard]] virtual uint64_t store_format(ShardId shard) const = 0;

@@ -23,8 +23,8 @@ def is_delivered_soon(channel: Channel, batch: str) -> bool:
 
 
 class WrongClocksTest(CaseTest):
-    @known_bug("the peer refuses the second takeover")
-    def test_a_fast_clock_at_one_takeover_does_not_block_the_next(self) -> None:
+    def take_over_twice(self, restarts_alone: bool) -> tuple[Node, Node]:
+        """A member with a fast clock takes over and is lost. Gives the one that then takes over from it, and that."""
         group = Group(self.mesh())
         first, second, fast = group.members
         fast.environment |= clock_out_by(HOUR_S)
@@ -32,13 +32,29 @@ class WrongClocksTest(CaseTest):
         first.channel("b").deliver("before")
         first.kill()
         second.kill()
+        if restarts_alone:
+            fast.kill()
+            fast.start()
         take_over(fast, first, second)
+        taken_over_at = int(time.time())
         fast.channel("b").deliver("between")
         fast.kill()
         first.start()
         second.start()
+        # Right clocks too order takeovers only to the second.
+        awaited(lambda: int(time.time()) > taken_over_at, "the next second began")
         take_over(first, fast)
+        return first, fast
+
+    def test_a_fast_clock_at_one_takeover_does_not_block_the_next(self) -> None:
+        first, _ = self.take_over_twice(restarts_alone=False)
         self.assertTrue(is_delivered_soon(first.channel("b"), "after"), "the peer refuses the second takeover")
+
+    def test_a_takeover_that_is_repeated_outranks_the_one_that_a_peer_names(self) -> None:
+        """The member that restarts has heard no other clock."""
+        first, fast = self.take_over_twice(restarts_alone=True)
+        take_over(first, fast)
+        self.assertTrue(is_delivered_soon(first.channel("b"), "after"), "the peer refuses the third takeover")
 
     @known_bug("the receiver is no longer heard")
     def test_a_clock_that_has_stepped_often_can_be_set_back(self) -> None:

@@ -379,13 +379,16 @@ TEST(Heartbeat, IsReadWithAllItsExtensionsAtOnce) {
                         .is_fenced = true,
                         .stall = 300ms,
                         .dead_ends = {3},
-                        .store_format = 1};
+                        .store_format = 1,
+                        .fencing_era = 7,
+                        .clock = WallTime(1h)};
   said.shards[2].filling_for = 4s;
   const std::optional<group::Message> heard = group::parse_message(flatten(group::encode(said).pieces));
   ASSERT_TRUE(heard);
   const auto& read = std::get<group::Heartbeat>(*heard);
   EXPECT_EQ(std::tie(read.health, read.stall, read.dead_ends, read.shards[2].filling_for),
             std::tie(said.health, said.stall, said.dead_ends, said.shards[2].filling_for));
+  EXPECT_EQ(std::tie(read.fencing_era, read.clock), std::tie(said.fencing_era, said.clock));
 }
 
 TEST(StoreFormat, RisesOnlyOnceEveryListedMemberIsHeardToReadIt) {

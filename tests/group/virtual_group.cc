@@ -194,7 +194,9 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
   }
   [[nodiscard]] uint64_t store_format(ShardId shard) const override { return shard == 0 ? group_.store_format : 0; }
   [[nodiscard]] uint64_t newest_store_format() const override { return group_.plain_readers.contains(id_) ? 0 : 1; }
-  [[nodiscard]] bool is_fenced() const override { return group_.fenced.contains(id_); }
+  [[nodiscard]] std::optional<uint64_t> fencing_era() const override {
+    return group_.fenced.contains(id_) ? std::optional<uint64_t>(0) : std::nullopt;
+  }
   [[nodiscard]] uint64_t batch_bytes(ShardId shard) const override { return shard == 0 ? group_.backlog_bytes : 0; }
   [[nodiscard]] store::RoomUse room_use() const override { return group_.room_uses[id_]; }
   [[nodiscard]] store::Yield yield(ShardId shard) const override { return group_.yields[shard]; }

@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 #include "base/too_old.h"
+#include "custody/named_era.h"
 #include "custody/room/room.h"
 
 namespace relaymesh::custody {
@@ -423,12 +424,12 @@ void Receiver::answer_once_synced(std::function<void(Bytes)> answer) {
 
 void Receiver::take_head_question(const HeadQuestion& head, std::function<void(Bytes)> answer) {
   const std::optional<Firm> firm = book_.firm().follow(head.era, link_->channel.senders_key());
-  if (!firm) return abort(fenced_cause(book_.peer()));
+  if (!firm) return abort(with_era(book_.firm().era, fenced_cause(book_.peer())));
   // The answer waits until this is synced.
   book_.set_firm(*firm);
   // The sender will refuse that answer, and the transport does not say why.
   const std::optional<Era>& own = context_.options.era;
-  is_fenced_ = own && own->number < head.receivers_era;
+  fencing_era_ = own && own->number < head.receivers_era ? head.receivers_era : 0;
   if (own && own->fences && own->number > head.receivers_era) {
     // The sender has yet to hear of the takeover. Those left behind may have granted a lease on any batch so far.
     LeaseRecord lease = book_.lease();
@@ -552,7 +553,7 @@ InboxStats Receiver::stats() const {
         "the inbox is full of names, which it must keep for their sender. Raise batches.max_names, or set "
         "batches.receipt_retention_seconds above 0";
   }
-  if (is_fenced_) stats.problem = fenced_cause(context_.books->owner());
+  if (fencing_era_ > 0) stats.problem = with_era(fencing_era_, fenced_cause(context_.books->owner()));
   return stats;
 }
 

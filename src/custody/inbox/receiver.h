@@ -175,7 +175,7 @@ class Receiver : public protocol::StreamSink {
   uint64_t stored_by_others_ = 0;
   bool was_full_ = false;
   /// The sender has heard of a takeover that left this member behind.
-  bool is_fenced_ = false;
+  uint64_t fencing_era_ = 0;  ///< The later one that the sender knows of, if any.
   std::optional<Position> position_;
   CollectorTurn turn_ = book_.lease().turn;
   Cursor cursor_;

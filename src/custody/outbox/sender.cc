@@ -1,6 +1,7 @@
 #include "custody/outbox/sender.h"
 
 #include "base/too_old.h"
+#include "custody/named_era.h"
 #include "custody/outbox/loans.h"
 
 namespace relaymesh::custody {
@@ -37,7 +38,7 @@ void Sender::on_open(protocol::SendChannel& channel) {
   if (map_status_ == MapStatus::kStranger) return abort(stranger_cause(book_.peer()));
   ask_head([this](const HeadAnswer& head) {
     const std::optional<Firm> firm = book_.firm().follow(head.era, link_->channel.receivers_key());
-    if (!firm) return abort(fenced_cause(book_.peer()));
+    if (!firm) return abort(with_era(book_.firm().era, fenced_cause(book_.peer())));
     if (head.progress.abilities == 0) return abort(fmt::format("{} {}", book_.peer(), kTooOld));
     if (stats_.problem.ends_with(kTooOld)) stats_.problem.clear();
     if ((head.progress.abilities & kReadsProperties) == 0 && book_.label_format() > kDatedLabels) {

@@ -21,6 +21,8 @@ uint64_t next_era(const Directory& directory, const Census& census, MemberId sel
   uint64_t highest = era_at_peers(directory);
   for (const auto& [member, said] : census.present) {
     for (const Stance& stance : said.shards) highest = std::max(highest, stance.promise.number);
+    // It is only a peer's word, which must not use up the numbers.
+    highest = std::max(highest, std::min(said.fencing_era, era_of(kLastSecond, 1)));
   }
   const uint64_t second = std::clamp<int64_t>(now.time_since_epoch() / 1s, 0, kLastSecond);
   return era_of(std::max(second, (highest >> (kTermBits + kMemberBits)) + 1), self);
