@@ -216,7 +216,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A gateway aborts under a data limit of six times its memory](bugs/data-limit-counts-unused-heaps.md)
 - [A gateway that kept being paused never refused a broken cut (partly open)](bugs/paused-gateway-never-refuses.md)
 - [A gateway that stands still for 30 s loses the surplus that its links held (open)](bugs/closed-links-lose-a-gateways-surplus.md)
-- [A group whose disks all have 0 bytes left cannot collect to make room (open)](bugs/full-group-cannot-collect.md)
+- [A group whose disks all have 0 bytes left cannot collect to make room (partly open)](bugs/full-group-cannot-collect.md)
 - [A holder with a damaged copy waits for the other holder (partly open)](bugs/damaged-holder-waits-for-the-other.md)
 - [A hub that is short of a processor is slow to return](bugs/peers-traces-swamp-a-returning-hub.md)
 - [A kill of `receive` of 0.7.0 leaves up to 64 files in doubt after the upgrade](bugs/killed-old-receive-leaves-many-doubts.md)

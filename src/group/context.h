@@ -15,6 +15,8 @@ inline constexpr Duration kMostPatience = 800ms;
 inline constexpr int kSlowerBy = 4;
 /// A slower second holder would be given up, since one step of a commit can take it twice as long.
 inline constexpr Duration kLongestSave = 1500ms;
+/// By then the others have measured their disks and said so. If those are full too, a move could not save its term.
+inline constexpr Duration kWaitForOthersToFill = 300ms;
 
 /// What a member last heard from another.
 struct Acquaintance {
@@ -101,6 +103,7 @@ class MemberContext {
                               kSlowerBy * last_save_of(other) > last_save_of(member);
       return is_willing(other) && !sites.is_witness(other) && !health_of(other).has_bad_disk() && !is_as_slow;
     };
+    if (filled_at.contains(member) && as_of < filled_at.at(member) + kWaitForOthersToFill) return false;
     return health_of(member).has_bad_disk() && std::ranges::count_if(listed, is_fit) >= 2;
   }
   /// It should hold shards.
@@ -149,8 +152,9 @@ class MemberContext {
   bool has_just_founded = false;
   bool is_draining = false;
   Health health;
-  Members faltering;          ///< As `SlownessWatch::faltering`, at the last heartbeat.
-  bool is_only_busy = false;  ///< As `SlownessWatch::is_only_busy`, then.
+  std::map<MemberId, Instant> filled_at;  ///< When each was last seen to turn full while it took part.
+  Members faltering;                      ///< As `SlownessWatch::faltering`, at the last heartbeat.
+  bool is_only_busy = false;              ///< As `SlownessWatch::is_only_busy`, then.
   /// It is unlinked, and by so much that its sessions are hardly of use. One relay's doing is no reason to hurry.
   bool is_stranded = false;
   uint64_t terms_begun = 0;

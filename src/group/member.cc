@@ -371,6 +371,10 @@ class MemberCore final : public Member {
     Acquaintance& other = context_.others.try_emplace(from, Acquaintance{.heard = context_.now()}).first->second;
     hear(other);
     if (other.said.health != heartbeat.health) unsettled_ = context_.now();
+    if (other.said.has_caught_up && !is_new && other.said.health == Health{} && heartbeat.health.is_full) {
+      context_.filled_at[from] = context_.now();
+      watch_.measure_space_now();
+    }
     const bool is_asking = asks_anew(other.said, heartbeat);
     dead_ends_.hear(from, heartbeat);
     balancer_.hear(heartbeat.balance);
@@ -454,6 +458,8 @@ class MemberCore final : public Member {
     health.has_failed = state_ == State::kFailed;
     const Health before = std::exchange(context_.health, health);
     if (before == health) return;
+    if (state_ == State::kTakingPart && before == Health{} && health.is_full)
+      context_.filled_at[context_.self] = context_.now();
     // A fault that they all share reaches the members one after another, and should move nothing.
     unsettled_ = context_.now();
     if (health == Health{}) return context_.host.on_event("member_recovered", std::nullopt, "it can hold shards again");
@@ -556,7 +562,11 @@ class MemberCore final : public Member {
     context_.due_in_another_site = std::ranges::count_if(shards_, &Shard::is_due_in_another_site);
   }
 
-  [[nodiscard]] bool is_calm() const { return context_.now() - unsettled_ > kCalmAfter; }
+  /// A more even load is not worth a term that a full disk may have no room to save.
+  [[nodiscard]] bool is_calm() const {
+    const auto is_full = [&](MemberId member) { return context_.health_of(member).is_full; };
+    return context_.now() - unsettled_ > kCalmAfter && std::ranges::none_of(context_.listed, is_full);
+  }
 
   [[nodiscard]] bool is_in_full_touch() const {
     return state_ == State::kTakingPart && std::ranges::all_of(context_.listed, [&](MemberId member) {

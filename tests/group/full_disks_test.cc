@@ -85,6 +85,26 @@ TEST_F(FullDisks, AGroupWhoseSecondHolderAloneHasAPageLeftCanCollect) {
 TEST_F(FullDisks, AGroupWithNoByteLeftCanCollect) {
   fill_all();
   group.time.run_for(5s);
+  EXPECT_TRUE(collects(3));
+}
+
+TEST_F(FullDisks, AGroupWhoseDisksFillAtOneStrokeCanCollect) {
+  // Each then measures its disk at another moment.
+  for (const group::MemberId id : all) {
+    group.kill(id);
+    group.start(id);
+    group.time.run_for(10'300ms);
+  }
+  for (const group::MemberId id : all) fill(group.disk(id));
+  group.time.run_for(5s);
+  EXPECT_TRUE(collects(2));
+}
+
+/// A new term needs a new file of pledges.
+TEST_F(FullDisks, AGroupWithNoByteLeftCanCollectAfterARestart) {
+  fill_all();
+  for (const group::MemberId id : all) group.kill(id);
+  for (const group::MemberId id : all) group.start(id);
   known_bug("it cannot collect", [&] { EXPECT_TRUE(collects(3)) << "it cannot collect"; });
   for (const group::MemberId id : all) group.disk(id).set_capacity(1 << 30);
   EXPECT_TRUE(collects(3));

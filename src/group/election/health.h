@@ -36,6 +36,7 @@ class HealthWatch final : public Runtime {
   [[nodiscard]] Health health(Slowness slowness) const;
   /// The age of the oldest disk job under way.
   [[nodiscard]] Duration oldest_job() const { return jobs_->empty() ? Duration() : now() - *jobs_->begin(); }
+  void measure_space_now() { space_timer_.set_within(0ms); }
   /// For the next few seconds, and then for as long as a disk that was full would.
   void count_as_full();
 

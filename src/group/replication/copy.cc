@@ -18,6 +18,8 @@ constexpr size_t kMostUnsyncedFiles = 6;
 /// Fewer take no time to compare.
 constexpr uint64_t kLeastSettledBytes = 8 << 20;
 constexpr Duration kSettleInterval = 1s;
+/// After the end of each file of a journal, as the owner's has: a collection is confirmed only once it is written here.
+constexpr uint64_t kJournalRoomBytes = 64 << 10;
 
 }  // namespace
 
@@ -40,9 +42,10 @@ class Copy::Files {
         return entry.first.first == operation.name || entry.first.first == operation.new_name;
       });
       for (const std::string& name : {operation.name, operation.new_name}) {
+        reserved_ends_.erase(name);
         if (unlisted_.erase(name) > 0) RM_TRY(store->remove(name));
       }
-      if (operation.kind == kRename) return store->rename(operation.name, operation.new_name);
+      if (operation.kind == kRename) return rename(operation.name, operation.new_name);
       if (operation.kind == kRemove) return store->remove(operation.name);
       RM_TRY(store->create(operation.name));
       return {};
@@ -75,6 +78,8 @@ class Copy::Files {
     if (store::is_journal(first.name) && !store::is_journal_witness(first.name, first.offset))
       unsynced_journals_.insert(first.name);
     RM_TRY(file->write(first.offset, parts));
+    if (store::is_journal(first.name) && !store::is_journal_witness(first.name, first.offset))
+      keep_room(*file, first.name, end);
     return parts.size();
   }
 
@@ -101,6 +106,7 @@ class Copy::Files {
         witnesses.push_back(next);
       } else if (next.kind == kWrite && is_journal && !is_witness) {
         RM_ASSIGN(const store::FilePtr file, open(next));
+        keep_room(*file, next.name, next.offset + next.bytes.size());
         frames.push_back({file, next.offset, {next.bytes.view()}});
       } else if (next.kind == kSync && !is_journal) {
         RM_ASSIGN(const store::FilePtr file, open(next));
@@ -135,6 +141,7 @@ class Copy::Files {
   DiskStatus start_again(std::set<std::string> names, Position position) {
     open_.clear();
     unlisted_.clear();
+    reserved_ends_.clear();
     stale = {};
     RM_TRY(forget_settled(all));
     RM_ASSIGN(const std::vector<std::string> present, store->list());
@@ -178,6 +185,21 @@ class Copy::Files {
     return open_[{name, is_uncached}] = file;
   }
 
+  void keep_room(store::File& journal, const std::string& name, uint64_t end) {
+    uint64_t& reserved_end = reserved_ends_[name];
+    if (reserved_end >= end + kJournalRoomBytes / 2) return;
+    journal.reserve(end, kJournalRoomBytes);
+    reserved_end = end + kJournalRoomBytes;
+  }
+
+  DiskStatus rename(const std::string& from, const std::string& to) {
+    RM_TRY(store->rename(from, to));
+    // Nothing may fail from here on, since the rename could not be made again.
+    if (const auto journal = store::is_journal(to) ? store->open(to).value_or(nullptr) : nullptr)
+      keep_room(*journal, to, journal->size().value_or(0));
+    return {};
+  }
+
   DiskStatus remove_unlisted() {
     for (; !unlisted_.empty(); unlisted_.erase(unlisted_.begin())) RM_TRY(store->remove(*unlisted_.begin()));
     return {};
@@ -188,6 +210,7 @@ class Copy::Files {
   std::set<std::string> unlisted_;
   /// Those with frames from outside a commit.
   std::set<std::string> unsynced_journals_;
+  std::map<std::string, uint64_t> reserved_ends_;  ///< Of the journal's files.
 };
 
 std::string Copy::prefix(ShardId shard, uint64_t id) { return fmt::format("shard-{:02}-{:016x}.", shard, id); }
