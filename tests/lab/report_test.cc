@@ -176,6 +176,7 @@ TEST_F(ReportTest, ARefusalIsWrongWithinZ) {
   kill(1, 0);
   record.refusals = {{0, 5000, 5001}};
   expect_only({.wrongly_refused = 1});
+  EXPECT_EQ(report().verdict.wrongly_infeasible, 1);
 }
 
 TEST_F(ReportTest, ARefusalIsRightBeyondZAndForTheGraceAfter) {
@@ -191,6 +192,7 @@ TEST_F(ReportTest, ADoubtIsWrongWithinZ) {
   kill(1, 0);
   record.refusals = {{0, 5000, 5001, true}};
   expect_only({.wrongly_refused = 1});
+  EXPECT_EQ(report().verdict.wrongly_infeasible, 0);
 }
 
 TEST_F(ReportTest, AStallExplainsADoubtButNoRefusalBeforeTenSeconds) {
