@@ -35,3 +35,6 @@ set_tests_properties(upgrade_drops PROPERTIES ENVIRONMENT "${environment}" SKIP_
 
 add_test(NAME upgrade_instant COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/instant_test.py)
 set_tests_properties(upgrade_instant PROPERTIES ENVIRONMENT "${environment}" SKIP_RETURN_CODE 77 PROCESSORS 2 TIMEOUT 900)
+
+add_test(NAME upgrade_old_senders COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/old_senders_test.py)
+set_tests_properties(upgrade_old_senders PROPERTIES ENVIRONMENT "${environment}" SKIP_RETURN_CODE 77 PROCESSORS 2 TIMEOUT 900)
