@@ -310,7 +310,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A batch was accepted for a broken cut, with no check of its routes](bugs/accepted-without-a-check.md)
 - [A batch was judged when it was buffered, and not when it was signed](bugs/verdict-fixed-when-buffered.md)
 - [A batch was pending after its receipt](bugs/pending-after-receipt.md)
-- [A bridge sends a backlog with expiries singly](bugs/bridge-sends-a-backlog-singly.md)
+- [A bridge sent a backlog with expiries singly](bugs/bridge-sends-a-backlog-singly.md)
 - [A bridge that waited for room filled its broker's heap](bugs/bridge-fills-its-brokers-heap.md)
 - [A busy link closed with no fault present](bugs/link-replaced-under-load.md)
 - [A carrier that took over a dead relay's id was still blamed for it](bugs/new-carrier-inherits-blame.md)

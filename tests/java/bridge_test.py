@@ -9,7 +9,6 @@ from banks import TwoBanks
 from fixture import PATIENCE_S, Workload, eventually
 from forking import fork
 from jvm import Bridge, Hub, Line
-from known_bug import known_bug
 
 POSITION = "relaymesh.position.bank-a"
 PREFETCH = 2100
@@ -71,7 +70,6 @@ class BridgeTest(TwoBanks):
         kept = failed[0]["properties"]
         self.assertEqual((kept["JMSXAppID"], kept["original_AMQ_SCHEDULED_REPEAT"]), ("hub", 2))
 
-    @known_bug("went singly")
     def test_a_backlog_with_expiries_goes_in_lists(self) -> None:
         line = Line(self, self.a, keeps=True)
         self.hub.put("out", [{"text": "pay", "life_ms": 3_600_000}] * 200)

@@ -279,6 +279,21 @@ class StoppingTest(ClientTest):
         self.assertEqual([one["is"] for one in outcomes], ["stored", "in_doubt", "void", "in_doubt"])
         self.assertEqual(outcomes[0]["seq"], 2)
 
+    def test_a_list_of_such_batches_goes_singly_to_a_gateway_that_refuses_to_hear_of_them_in_parts(self) -> None:
+        """The refusal is that of 0.7.0."""
+        why = json.dumps({"error": "invalid", "message": "part 2: the header Batch-Sent-Before is refused"}).encode()
+        refusal = b"HTTP/1.1 400 No\r\nContent-Length: %d\r\n\r\n%b" % (len(why), why)
+
+        def as_old(request: bytes) -> tuple[bytes, bool]:
+            is_refused = request.startswith(b"POST") and b"Batch-Sent-Before" in request
+            return refusal if is_refused else ask(self.a, request), True
+
+        self.send_all("first", channel="pay")
+        late = {"expires": "2020-01-01T00:00:00Z"}
+        outcomes = self.send_all("fresh", {"id": "tried", "tried": 1, **late}, {"id": "new", **late}, channel="pay",
+                                 urls=Proxy(self, self.a, as_old).url)
+        self.assertEqual([one["is"] for one in outcomes], ["stored", "in_doubt", "void"])
+
     def test_a_file_cannot_be_repeated_with_details_that_it_lacked(self) -> None:
         (self.files / "file").write_text("pay")
         batch = {"id": "file", "file": str(self.files / "file")}

@@ -65,7 +65,9 @@ std::optional<std::string> id_of(const io::HttpHeaders& headers) {
 
 custody::Outcome<BatchPart> parse_part(io::HttpHeaders headers, Buffer bytes) {
   static const Honoured honoured{
-      {}, {"Batch-Id", "Batch-Name", "Batch-Properties", "Batch-Expires", "Content-Disposition"}, true};
+      {},
+      {"Batch-Id", "Batch-Name", "Batch-Properties", "Batch-Expires", "Batch-Sent-Before", "Content-Disposition"},
+      true};
   const io::HttpRequest part{.method = "PUT", .headers = std::move(headers)};
   if (const Status meant = check_meaning(part, honoured); !meant)
     return custody::refuse(Code::kInvalid, "{}", meant.error().message);

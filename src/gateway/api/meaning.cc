@@ -55,7 +55,7 @@ constexpr auto kRules = std::to_array<Rule>({
     {"Batch-Name", "", kNotHere},
     {"Peer-Keys", "", kNotHere},
     {"After-Outcome", "", kNotHere},
-    {"Batch-Sent-Before", "", kNotHere},
+    {"Batch-Sent-Before", "", kOfOneBatch},
     {kPropertiesHeader, "", kOfOneBatch},
     {"Batch-Expires", "", kOfOneBatch},
 });

@@ -32,6 +32,7 @@ public final class Outbox {
   private static final long SLOWEST_PROXY_BYTES_S = 20_000;
   private static final Set<String> WITHOUT_EFFECT =
       Set.of("infeasible", "spool_full", "catching_up", "checking_routes");
+  private static final String SENT_BEFORE = "Batch-Sent-Before";
   private static final Outcome ANOTHER = new Outcome.Refused("id_conflict", "a batch with other bytes has this id");
 
   private final Channel channel;
@@ -106,15 +107,16 @@ public final class Outbox {
   private static List<Batch> firstRequest(List<Batch> batches) {
     int count = 0;
     for (long bytes = 0; count < Math.min(batches.size(), MOST_PARTS) && !goesAlone(batches.get(count)); ++count) {
-      bytes += partHead(batches.get(count), new UUID(0, 0)).length + batches.get(count).size();
+      bytes += partHead(batches.get(count), new UUID(0, 0), true).length + batches.get(count).size();
       if (bytes > MOST_BODY_BYTES) break;
     }
     return batches.subList(0, Math.max(count, 1));
   }
 
-  private static byte[] partHead(Batch batch, UUID boundary) {
+  private static byte[] partHead(Batch batch, UUID boundary, boolean isLost) {
     StringBuilder head = new StringBuilder("\r\n--" + boundary + "\r\nBatch-Id: " + Encoding.escape(batch.id()));
     batch.headers().forEach((name, value) -> head.append("\r\n").append(name).append(": ").append(value));
+    if (isLost) head.append("\r\n" + SENT_BEFORE + ": true");
     return head.append("\r\nContent-Length: ").append(batch.size()).append("\r\n\r\n").toString().getBytes(US_ASCII);
   }
 
@@ -132,6 +134,8 @@ public final class Outbox {
     private Map<String, JsonNode> known = Map.of();
     private long sentBytes;
     private long proxySeconds;
+    /** As a gateway of 0.7.0 does. */
+    private boolean refusesLostParts;
 
     Sending(List<Batch> batches, Map<Batch, Outcome> outcomes) {
       this.undecided = new ArrayList<>(batches);
@@ -213,10 +217,15 @@ public final class Outbox {
     private void offer() throws IOException, InterruptedException {
       Batch first = undecided.get(0);
       boolean isAlone = undecided.size() == 1;
-      if (!isAlone && !submitLostOnes()) return;
-      Answer answer = isAlone ? offerAlone(first) : submit(multipart());
+      if (!isAlone && refusesLostParts && !submitLostOnes()) return;
+      int lostParts = isAlone || refusesLostParts ? 0 : throughLastLost();
+      Answer answer = isAlone ? offerAlone(first) : submit(multipart(lostParts));
       int status = answer.status();
       JsonNode json = answer.json();
+      if (lostParts > 0 && status == 400 && json.path("message").asText().contains(SENT_BEFORE)) {
+        refusesLostParts = true;
+        return;
+      }
       if (isAlone || status / 100 != 2) {
         noteTry(undecided, answer);
         decide(first, status, json);
@@ -241,14 +250,16 @@ public final class Outbox {
       }
     }
 
-    /**
-     * A lost batch that expires must be in doubt, and not void. Only a request of its own can say so, and so the list
-     * goes singly as far as the last such batch, with no wait for receipts. False if it did not get that far.
-     */
-    private boolean submitLostOnes() throws IOException, InterruptedException {
+    /** A lost batch that expires must be in doubt, and not void. This counts the batches as far as the last such. */
+    private int throughLastLost() {
       int count = undecided.size();
       while (count > 0 && !(undecided.get(count - 1).expires() && mayBeLost(undecided.get(count - 1)))) --count;
-      for (Batch batch : undecided.subList(0, count)) {
+      return count;
+    }
+
+    /** Sends those singly, with no wait for receipts. False if it did not get that far. */
+    private boolean submitLostOnes() throws IOException, InterruptedException {
+      for (Batch batch : undecided.subList(0, throughLastLost())) {
         if (known.containsKey(batch.id())) continue;
         Answer answer = submit(put(batch, Duration.ZERO));
         noteTry(List.of(batch), answer);
@@ -309,14 +320,16 @@ public final class Outbox {
     private Request put(Batch batch, Duration wait) throws IOException {
       Request request = about("PUT", batch, wait).body(batch.body());
       batch.headers().forEach(request::header);
-      return mayBeLost(batch) ? request.header("Batch-Sent-Before", "true") : request;
+      return mayBeLost(batch) ? request.header(SENT_BEFORE, "true") : request;
     }
 
-    private Request multipart() {
+    /** Of the first {@code lostParts}, each that may be lost says so. */
+    private Request multipart(int lostParts) {
       UUID boundary = UUID.randomUUID();
       ByteArrayOutputStream body = new ByteArrayOutputStream();
-      for (Batch batch : undecided) {
-        body.writeBytes(partHead(batch, boundary));
+      for (int i = 0; i < undecided.size(); ++i) {
+        Batch batch = undecided.get(i);
+        body.writeBytes(partHead(batch, boundary, i < lostParts && mayBeLost(batch)));
         body.writeBytes(batch.bytes());
       }
       body.writeBytes(("\r\n--" + boundary + "--\r\n").getBytes(US_ASCII));
