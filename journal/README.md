@@ -220,7 +220,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A holder with a damaged copy waits for the other holder (partly open)](bugs/damaged-holder-waits-for-the-other.md)
 - [A hub that is short of a processor is slow to return](bugs/peers-traces-swamp-a-returning-hub.md)
 - [A kill of `receive` of 0.7.0 leaves up to 64 files in doubt after the upgrade](bugs/killed-old-receive-leaves-many-doubts.md)
-- [A large file never passes the members' buffering proxies (open)](bugs/large-file-never-passes-a-buffering-proxy.md)
+- [A large file never passed the members' buffering proxies](bugs/large-file-never-passes-a-buffering-proxy.md)
 - [A link that was far narrower than rented lost its connection (partly open)](bugs/narrow-path-loses-its-connection.md)
 - [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
 - [A member that has lost all its relays can be shown as up](bugs/member-without-relays-is-shown-as-up.md)

@@ -9,7 +9,6 @@ from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from fixture import PROGRAM, Api
-from known_bug import known_bug
 from nodes import TOKEN
 from plain_mesh import CaseTest
 from waiting import awaited
@@ -21,8 +20,8 @@ PASSING_ON_S = 20
 class BufferingProxy(ThreadingHTTPServer):
     """It takes a whole request first. A large one then takes time to pass on, and is dropped if its client hangs up."""
 
-    def __init__(self, gateway: Api) -> None:
-        super().__init__(("127.0.0.1", 0), Forwarder)
+    def __init__(self, gateway: Api, handler: type["Forwarder"]) -> None:
+        super().__init__(("127.0.0.1", 0), handler)
         self.gateway, self.url, self.abandoned = gateway, f"http://127.0.0.1:{self.server_port}", 0
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
@@ -53,11 +52,10 @@ class Forwarder(BaseHTTPRequestHandler):
 
 class BufferingProxyTest(CaseTest):
     def start_proxy(self, gateway: Api) -> BufferingProxy:
-        proxy = self.enterContext(BufferingProxy(gateway))
+        proxy = self.enterContext(BufferingProxy(gateway, Forwarder))
         self.addCleanup(proxy.shutdown)
         return proxy
 
-    @known_bug("each upload is abandoned")
     def test_a_large_file_passes_the_members_buffering_proxies(self) -> None:
         """Two proxies of one gateway stand for those of two members."""
         mesh = self.mesh().start()

@@ -12,6 +12,7 @@ constexpr Duration kMemberPatience = 8s;
 /// A member that is silent for this long has been replaced, unless it is syncing a large upload.
 constexpr Duration kLongestSilence = 1500ms;
 constexpr uint64_t kUploadBytesPerMs = 4096;
+constexpr uint64_t kSlowestProxyBytesPerMs = 20;
 constexpr Duration kNumberPatience = 300ms;
 constexpr Duration kShunnedFor = 1min;
 /// A smaller upload is not worth a round trip to learn the owner first.
@@ -33,6 +34,21 @@ Duration longest_silence(const Members::Request& request) {
   return std::min(kLongestSilence + static_cast<int64_t>(request.upload_bytes / kUploadBytesPerMs) * 1ms,
                   kMemberPatience);
 }
+
+/// A proxy that buffers says nothing while it passes an upload on, and drops that if its client hangs up.
+Duration proxy_patience(const Members::Request& request) {
+  return std::min<Duration>(static_cast<int64_t>(request.upload_bytes / kSlowestProxyBytesPerMs) * 1ms,
+                            io::HttpCall().patience);
+}
+
+/// Why a member's turn brought no answer, if a second turn might.
+enum class Miss : uint8_t {
+  kNone,
+  /// It showed no life, but may only be slow. Its second turn has no probe.
+  kSilent,
+  /// It showed life, but outlasted the patience with a large upload. Its second turn allows for a proxy.
+  kLate,
+};
 
 /// Tells a member that is silent from one that rightly takes its time over a request.
 bool shows_life(std::optional<io::BlockingHttpClient>& prober, const io::HttpClientOptions& member, Duration patience) {
@@ -73,22 +89,28 @@ Result<io::HttpResponse> Members::call(const Request& request) {
 Result<io::HttpResponse> Members::call_in_turn(const Request& request) {
   if (members_.size() == 1) return call_one(members_[0], request, request.wait, std::nullopt);
   Result<io::HttpResponse> response = fail("no member was asked");
-  // One that showed no life may only be slow, so it gets a second turn, with no probe, if no other answers.
-  std::vector<bool> was_silent(members_.size());
+  std::vector<Miss> misses(members_.size());
   for (size_t turn = 0, first = current_; turn < 2 * members_.size(); ++turn) {
     const size_t place = (first + turn) % members_.size();
     Member& member = members_[place];
-    const bool is_second = turn >= members_.size();
-    if ((is_second && !was_silent[place]) || (is_answered(response) && Clock::now() < member.shunned_until)) continue;
+    const Miss earlier = misses[place];
+    // A late one's disk may hang. So there is no long wait for it if another member has spoken, even to say "again".
+    const bool is_due =
+        turn < members_.size() || earlier == Miss::kSilent || (earlier == Miss::kLate && is_cut_off(response));
+    if (!is_due || (is_answered(response) && Clock::now() < member.shunned_until)) continue;
+    const Clock::time_point began = Clock::now();
     // A short poll's own answer shows life soon enough.
-    const auto overdue =
-        Clock::now() + (request.wait < kLongestSilence ? request.wait + io::HttpCall::kStillness / 2 : 0s);
-    Result<io::HttpResponse> answer = call_one(member, request, request.wait, kMemberPatience, [&] {
-      if (is_second || Clock::now() < overdue) return true;
-      was_silent[place] =
-          !shows_life(member.prober, member.options, longest_silence(request) - io::HttpCall::kStillness);
-      return !was_silent[place];
+    const auto overdue = began + (request.wait < kLongestSilence ? request.wait + io::HttpCall::kStillness / 2 : 0s);
+    const Duration patience = earlier == Miss::kLate ? proxy_patience(request) : kMemberPatience;
+    Result<io::HttpResponse> answer = call_one(member, request, request.wait, patience, [&] {
+      if (earlier == Miss::kSilent || Clock::now() < overdue) return true;
+      const bool lives = shows_life(member.prober, member.options, longest_silence(request) - io::HttpCall::kStillness);
+      if (!lives) misses[place] = Miss::kSilent;
+      return lives;
     });
+    if (!answer && misses[place] == Miss::kNone && Clock::now() >= began + patience &&
+        proxy_patience(request) > patience)
+      misses[place] = Miss::kLate;
     if (is_answered(answer)) current_ = place;
     // A dead member must not hide that another has said to wait.
     if (!response || is_answered(answer) || (answer && !is_answered(response))) response = std::move(answer);
