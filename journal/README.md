@@ -276,7 +276,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A standby session missed forgers on its spare routes](bugs/standby-misses-forgers-on-its-spare-routes.md)
 - [A standby session paid for its full plan long after a restart](bugs/standby-bill-stays-high.md)
 - [The coordinator of a big map went on computing after SIGTERM](bugs/coordinator-outlasts-sigterm.md)
-- [`send --all` of a large file never ends when it is run again (open)](bugs/send-all-of-a-large-file-never-ends.md)
+- [`send --all` of a large file never ended when it was run again](bugs/send-all-of-a-large-file-never-ends.md)
 - [`trace` said that a refused upload ended early](bugs/trace-says-a-refused-upload-ended-early.md)
 
 ## Fixed bugs

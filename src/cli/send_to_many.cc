@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <array>
 #include <atomic>
 #include <boost/json/serialize.hpp>
 #include <thread>
@@ -20,6 +21,9 @@ using Clock = std::chrono::steady_clock;
 
 /// A request may wait for a session's routes to be checked, and one sync serves all that are under way.
 constexpr size_t kMostRequests = 16;
+/// The gateway reads a spooled file again for each peer that shares it, and says nothing meanwhile. Requests that run
+/// together share its disk, so too many would all time out.
+constexpr uint64_t kMostBytesSharedAtOnce = 256 << 20;
 constexpr Duration kRoundInterval = 500ms;
 
 /// How far one peer has come.
@@ -240,7 +244,10 @@ class Circular {
 
   bank::Submitted share_or_upload(bank::Client& client, const Recipient& one, bank::Submission file) {
     const auto show = [&](uint64_t done, uint64_t total) { progress_.show_transfer(file.id, done, total); };
+    const size_t lanes = std::clamp<uint64_t>(kMostBytesSharedAtOnce / file.content.stamp.bytes, 1, kMostRequests);
     const auto attempt = [&](bool is_spooled) {
+      std::unique_lock lane(sharing_lanes_.at(static_cast<size_t>(&client - clients_.data()) % lanes), std::defer_lock);
+      if (is_spooled) lane.lock();
       file.is_spooled = is_spooled;
       return client.submit(one.to, {&file, 1}, one.latest.second, "", show);
     };
@@ -322,6 +329,8 @@ class Circular {
   const ManyOptions& options_;
   /// During a round it guards `progress_` too.
   std::mutex upload_mutex_;
+  /// Each has one request to share a file at a time. The larger the file, the fewer are used.
+  std::array<std::mutex, kMostRequests> sharing_lanes_;
   ProgressLine progress_;
 };
 
