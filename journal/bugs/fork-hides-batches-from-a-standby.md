@@ -5,4 +5,4 @@
 - **Cause.** In a fork, a start presumed only that the last collector had what the disk had. Nothing presumed again when the fork ended.
 - **Fix.** It presumes as far as the sender has come, fork or no fork. That is stored at once, so it outlasts a restart.
 - **Test.** `RestoredStore.TellsAStandbyOfBatchesThatComeBackOnlyAfterAFork`.
-- **Cost.** In a fork of two different chains, a standby may doubt a few batches that no collector had.
+- **Missed at first,** and found by a second tester (a model). `fork resolve` gives the numbers that it drops to new batches, so a standby had 497 future ones in doubt. Once the receiver has all that the sender has, nothing past that is presumed: `DoubtsNoNewBatchForTheNumbersThatAResolutionHasDropped`.

@@ -120,9 +120,39 @@ TEST_F(RestoredStore, KeepsWhatItPresumesOfACollectorThatThenClaimsLess) {
   ASSERT_TRUE(claim(only, 4));
   go_back_to(backup);
   hand_over("only", 2);
-  EXPECT_EQ(take("only").lost_through, 4);
+  const LeaseGrant again = resume("only");
+  EXPECT_EQ(again.claimed.through, 4);
+  ASSERT_TRUE(release({again.number, "only"}, 2));
+  EXPECT_EQ(resume("other").others.through, 4);
+}
+
+TEST_F(RestoredStore, TakesTheWordOfACollectorThatHasKeptItsPosition) {
+  hand_over("only", 1);
+  go_back_to(back_up());
+  const LeaseId only{resume("only").number, "only"};
+  ASSERT_TRUE(claim(only, 2));
+  ASSERT_TRUE(release(only, 2));
+  EXPECT_EQ(resume("other").others.through, 2);
+}
+
+TEST_F(RestoredStore, DoubtsNoNewBatchForTheNumbersThatAResolutionHasDropped) {
+  hand_over("only", 1);
+  const auto early_alpha = alpha.disk.snapshot();
+  const auto early_beta = back_up();
+  put_all({"e", "f", "g", "h"});
+  time.run_for(3s);
+  const auto late_alpha = alpha.disk.snapshot();
+  restart(alpha, early_alpha);
+  go_back_to(early_beta);
+  put_all({"x"});
+  restart(alpha, late_alpha);
+  restart(beta);
+  connect();
+  ASSERT_TRUE(beta->inbox_stats(kAlpha).forked);
+  ASSERT_TRUE(resolve({}));
   time.run_for(kTerm);
-  EXPECT_EQ(take("other").others.through, 4);
+  put_all({"new"});
+  EXPECT_EQ(resume("other").others.through, 5);
 }
 
 TEST_F(RestoredStore, LetsTheStaffGoOnWithoutTheSenderUntilTheNextStart) {

@@ -48,12 +48,18 @@ void CollectorLease::follow_receiver() {
     follow_missed_collection();
     awaiting_sender_.wake(0, book_.lease().kept_turn);
   }
-  const uint64_t claimed = within_chain(book_.lease().claimed.through);
-  const uint64_t lost = std::max(book_.lease().lost_through, receiver_.once_released().seq);
-  if (claimed == book_.lease().claimed.through && lost == book_.lease().lost_through) return;
+  const LeaseRecord& stored = book_.lease();
+  const uint64_t furthest = std::max({stored.claimed.through, stored.handed.claimed.through, stored.handed.presumed,
+                                      stored.handed.by_earlier.through});
+  const uint64_t lost = std::max(stored.lost_through, receiver_.once_released().seq);
+  if (within_chain(furthest) == furthest && lost == stored.lost_through) return;
   // This is stored ahead of the refill, since a later start would find nothing lacking.
-  LeaseRecord lease = book_.lease();
-  std::tie(lease.claimed.through, lease.lost_through) = std::pair(claimed, lost);
+  LeaseRecord lease = stored;
+  lease.lost_through = lost;
+  HandedOver& handed = lease.handed;
+  for (uint64_t* through :
+       {&lease.claimed.through, &handed.claimed.through, &handed.presumed, &handed.by_earlier.through})
+    *through = within_chain(*through);
   if (check_writable()) book_.set_lease(std::move(lease));
 }
 
@@ -61,8 +67,11 @@ HandedOver CollectorLease::handed_so_far() const {
   const LeaseRecord& lease = book_.lease();
   HandedOver handed = lease.handed;
   if (lease.term == Duration()) return handed;
-  const uint64_t before_start = lacks_claims_ ? last_at_start_.value_or(last_readable()) : 0;
-  handed.add(lease.collector, lease.claimed, lease.makes_claims ? before_start : last_readable(), new_stamp());
+  // The lease's claim may be older than what a start has presumed, and then does not cover it.
+  const uint64_t presumed = handed.by == lease.collector ? handed.presumed : 0;
+  const uint64_t before_start = lacks_claims_ ? std::max(last_at_start_.value_or(last_readable()), presumed) : 0;
+  handed.add(lease.collector, lease.claimed, std::max(before_start, lease.makes_claims ? 0 : last_readable()),
+             new_stamp());
   return handed;
 }
 
@@ -114,8 +123,11 @@ void CollectorLease::grant(const LeaseRequest& request, Reply<Taken> reply) {
                    .claimed = handed.by == request.collector ? handed.claimed : Reach{},
                    .lost_through = last.lost_through};
   // The last collector needs to hear what is presumed of it only if it has lost its position, and its stamp with that.
-  if (request.stamp == 0 && handed.by == request.collector)
+  // Its claims then say nothing of what it had before, so the presumption becomes one that they cannot take back.
+  if (request.stamp == 0 && handed.by == request.collector) {
     grant.lost_through = std::max(grant.lost_through, handed.presumed);
+    handed.claimed.through = std::max(handed.claimed.through, handed.presumed);
+  }
   if (grant.claimed.stamp == 0) grant.claimed.stamp = request.stamp;
   if (request.collector != last.collector) {
     context_.on_event({Event::Level::kInfo, "collector_changed", book_.label(),

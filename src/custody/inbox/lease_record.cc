@@ -29,8 +29,8 @@ Reach HandedOver::by_others_than(std::string_view collector) const {
 void HandedOver::add(const std::string& collector, Reach claim, uint64_t presumed_through, uint64_t new_stamp) {
   if (claim.through == 0 && presumed_through == 0) return;
   if (collector != by) *this = {.by = collector, .by_earlier = by_others_than(collector)};
-  // No claim lowers it. The claim may be older, or from a collector that has lost its position.
-  presumed = std::max(presumed, presumed_through);
+  // A collector with a position hands over in order, so its claim covers all that it did before.
+  presumed = std::max(presumed_through, claim.through > 0 ? 0 : presumed);
   claimed = {std::max(claimed.through, claim.through), claim.stamp};
   stamp = new_stamp;
 }

@@ -45,7 +45,7 @@ struct HandedOver {
   std::string by;
   /// Its own word for how far, with its own stamp.
   Reach claimed;
-  /// How far it could have come without saying so.
+  /// How far it could have come, while it has given no later word.
   uint64_t presumed = 0;
   /// Drawn whenever it may have handed over more, for the others to see.
   uint64_t stamp = 0;
