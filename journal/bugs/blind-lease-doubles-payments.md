@@ -9,4 +9,5 @@
 - **Changed tests.** Those that resume a lease before the sender is heard now give a stamp. The test of the mark went with it.
 - **Cost.** While the sender is away after a start, such a collector gets its `503` as it takes the lease, and not at its first claim. The Java client gives no stamp there, so that includes its readers.
 - **Not built.** Storing the mark, or having the Java client check its lease again. Every other program that follows the manual would have kept the bug.
-- **What is left.** After `files take-over`, a collector with no position is told only of what the disk has, as a third tester (a model) showed. The old mark ended its lease, which told it nothing, since it had a position by then. To tell it under another's name would give every Java reader a doubt after a true take-over. That is the limit on restoring a collector and its gateway together.
+- **Missed at first,** and found by a third tester (a model). After `files take-over`, a collector with no position is still told only of what the disk has. If the sender's receipts then show that the disk went back, the later batches are now in doubt under no name, so that a collector with a position heeds it too. Test: `TellsACollectorWithNoPositionThatTheStaffLetGoOnOfWhatItHasAndThenOfWhatComesBack`.
+- **What is left.** That check needs a receipt at the sender, and no further start in between. The rest is the limit on restoring a collector and its gateway together.

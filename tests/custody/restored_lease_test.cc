@@ -59,11 +59,17 @@ TEST_F(RestoredStore, TellsItsLastCollectorWhatItMayHaveHadIfThatHasLostItsPosit
   EXPECT_EQ(take("only").lost_through, 5);
 }
 
-TEST_F(RestoredStore, TellsACollectorWithNoPositionThatTheStaffLetGoOnOfAllThatItHas) {
+TEST_F(RestoredStore, TellsACollectorWithNoPositionThatTheStaffLetGoOnOfWhatItHasAndThenOfWhatComesBack) {
   hand_over("only", 1);
   restore_after_a_later_batch_is_handed_over_by("only");
   ASSERT_TRUE(lease().waive_sender());
-  EXPECT_EQ(take("only").lost_through, 4);
+  const LeaseGrant early = take("only");
+  EXPECT_EQ(early.lost_through, 4);
+  let_the_sender_return();
+  EXPECT_FALSE(claim({early.number, "only"}, 5));
+  const LeaseGrant later = resume("only");
+  EXPECT_EQ(later.others.through, 5);
+  EXPECT_NE(later.others.stamp, early.others.stamp);
 }
 
 TEST_F(RestoredStore, TellsAStandbyOfBatchesThatComeBackOnlyAfterAFork) {

@@ -33,6 +33,15 @@ void end_for_news(LeaseRecord& lease) {
   lease.turn_runs = false;
 }
 
+/// Under no name, so that the last collector is told too. Its own claim stays, by which it knows its position.
+LeaseRecord with_doubt_for_all(LeaseRecord lease, HandedOver handed, Reach doubt, uint64_t stamp) {
+  handed.by_earlier = {std::max(handed.by_earlier.through, doubt.through), doubt.stamp};
+  handed.stamp = stamp;
+  lease.handed = std::move(handed);
+  end_for_news(lease);
+  return lease;
+}
+
 }  // namespace
 
 bool CollectorLease::needs_sender(const std::string& collector) const {
@@ -154,9 +163,14 @@ void CollectorLease::follow_start() {
     if (receiver_.is_stopped()) go_on_unaided();
     return;
   }
-  start_ = Start::kCaughtUp;
+  const bool was_unaided = std::exchange(start_, Start::kCaughtUp) == Start::kUnaided;
   turned_away_.clear();
-  if (position && !receiver_.has_live_store()) presume_lost_run(last_before_start(*position, durable_at_start_));
+  if (!position || receiver_.has_live_store()) return;
+  const uint64_t through = last_before_start(*position, durable_at_start_);
+  presume_lost_run(through);
+  // The disk had gone back, and a collector may since have made its position from what that showed.
+  if (was_unaided && position->receipted > durable_at_start_ && book_.lease().number > 0)
+    book_.set_lease(with_doubt_for_all(book_.lease(), handed_so_far(), {through, new_stamp()}, new_stamp()));
 }
 
 void CollectorLease::presume_lost_run(uint64_t through) {
@@ -179,13 +193,7 @@ void CollectorLease::follow_missed_collection() {
   const uint64_t missed = receiver_.missed_collection().value_or(0);
   if (missed <= missed_through_) return;
   missed_through_ = missed;
-  LeaseRecord lease = book_.lease();
-  lease.handed = handed_so_far();
-  // Under no name, so that the last collector is told too. Its own claim stays, by which it knows its position.
-  lease.handed.by_earlier = {std::max(lease.handed.by_earlier.through, missed), new_stamp()};
-  lease.handed.stamp = new_stamp();
-  end_for_news(lease);
-  book_.set_lease(std::move(lease));
+  book_.set_lease(with_doubt_for_all(book_.lease(), handed_so_far(), {missed, new_stamp()}, new_stamp()));
 }
 
 void CollectorLease::follow_senders_turn() {
