@@ -237,7 +237,9 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A void batch slows a sender's refill](bugs/void-batch-slows-a-refill.md)
 - [A wiped sender says that nothing was sent of a delivered batch](bugs/wiped-sender-says-nothing-was-sent.md)
 - [An importer's leftover in the inbox stopped collection](bugs/leftover-stops-collection.md)
+- [An overloaded channel of expiring payments stores nothing (open)](bugs/burst-with-expiries-stores-nothing.md)
 - [An overloaded mesh stalls sessions, slows them and doubts sound routes (open)](bugs/overload-stalls-sessions.md)
+- [The backlog of a stoppable channel stays in memory with its properties (open)](bugs/stoppable-backlog-stays-in-memory.md)
 - [`clearing` thinned a surplus on a full machine](bugs/clearing-thins-a-surplus-on-a-full-machine.md)
 - [`mesh_overload` failed on a `503` that no gateway could avoid](bugs/overload-test-forbids-a-503.md)
 - [An owner kept a session that only another member could carry](bugs/owner-lacks-the-right-relays.md)
@@ -266,6 +268,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Two half-received batches keep each other out](bugs/two-saved-parts-block-each-other.md)
 - [Two mixers can draw dependent weights (open)](bugs/mixers-draw-dependent-weights.md)
 - [`group create` pauses a gateway that has a stoppable backlog (open)](bugs/group-create-pauses-with-a-stoppable-backlog.md)
+- [`history` calls a bank down that runs and reports (open)](bugs/history-calls-a-sound-bank-down.md)
 - [`history` misses or shortens a brief outage of a group](bugs/history-shortens-a-groups-outage.md)
 - [`infeasible` came late, and batches crossed the broken cut](bugs/late-refusals.md)
 - [`may-stop` allowed a relay that led to a dead one](bugs/may-stop-allows-an-uplink-to-a-dead-relay.md)

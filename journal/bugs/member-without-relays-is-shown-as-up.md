@@ -4,4 +4,4 @@
 
 **Cause.** `serves_without` counts such a member as down only if it reports failing links and another member has a protected outgoing session. So [the earlier fix](dashboard-believes-a-cut-off-member.md) covers only an owner that sends.
 
-**Still open,** with no test yet.
+**Still open.** `test_a_member_of_a_bank_that_only_receives_is_not_shown_as_up_without_its_relays` is expected to fail.

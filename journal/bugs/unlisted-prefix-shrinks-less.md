@@ -4,4 +4,4 @@
 
 **Cause.** A prefix that the vocabulary lacks is a value in each tag, so that [sizes reveal nothing of it](../compression.md).
 
-**Still open,** with no test yet.
+**Still open.** `test_a_statement_with_an_unlisted_prefix_shrinks_nearly_as_far` is expected to fail.

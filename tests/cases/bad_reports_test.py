@@ -7,6 +7,7 @@ import time
 
 from billing import Controller, rows_of
 from fixture import PROGRAM
+from known_bug import known_bug
 from nodes import clock_out_by
 from plain_mesh import CaseTest, star
 from reports import EARLIER_RUNS, MAP_VERSION, PAYLOAD, RUNS, Reporter, closed_page, listed, place_of, sized, varints
@@ -14,8 +15,8 @@ from waiting import DAY_S, day
 
 
 class BadReportsTest(CaseTest):
-    def test_a_banks_word_makes_no_gap_for_one_that_it_has_no_session_with(self) -> None:
-        """Bank c says that it heard a run of a that never happened."""
+    def expect_no_gap_on_the_word_of(self, bank: str) -> None:
+        """That bank says that it heard a run of a that never happened."""
         network = star("abc")
         network.sessions = [("a", "b", 100, 1), ("b", "c", 100, 1)]
         mesh = self.mesh(network)
@@ -34,8 +35,15 @@ class BadReportsTest(CaseTest):
 
         self.assertEqual(finding(), ("too_many_bytes", False))
         runs = varints(0) + listed([varints(place_of(mesh, "a"), heard * 1_000_000)])
-        Reporter(mesh, "c").post_page(closed_page(1, heard, {MAP_VERSION: varints(1), RUNS: runs}))
+        Reporter(mesh, bank).post_page(closed_page(1, heard, {MAP_VERSION: varints(1), RUNS: runs}))
         self.assertEqual(finding(), ("too_many_bytes", False), "one bank's word shields the overcharge")
+
+    def test_a_banks_word_makes_no_gap_for_one_that_it_has_no_session_with(self) -> None:
+        self.expect_no_gap_on_the_word_of("c")
+
+    @known_bug("shields the overcharge")
+    def test_a_banks_false_word_makes_no_gap_for_its_peer(self) -> None:
+        self.expect_no_gap_on_the_word_of("b")
 
     def test_a_page_that_names_a_map_without_its_bank_leaves_the_others_their_statement(self) -> None:
         """Bank c joined in version 2, and its page names version 1."""

@@ -5,6 +5,7 @@ import re
 import time
 
 from channel import expiring_at, expiring_in, insist
+from known_bug import known_bug
 from nodes import clock_out_by
 from plain_mesh import INSTANT, STOPPABLE, CaseTest, star
 from waiting import awaited, moment_of, sleep_until, within
@@ -123,3 +124,15 @@ class ExpiryTest(CaseTest):
         titles, row = re.findall(r"(?m)^(TO .*)\n(b@pay .*)", status)[0]
         if "RECEIPTS" in titles and not re.search("(?i)void|stopped", status):
             self.assertEqual(row[titles.index("RECEIPTS"):].split()[0], "0", "void payments count as receipts")
+
+    @known_bug("the late payments crowd out the others")
+    def test_an_overloaded_channel_stores_a_share_of_its_expiring_payments(self) -> None:
+        """They expire over four times as fast as the links carry them, like a steady load with short lives."""
+        pay = self.mesh(star(link_mbps=2, session_mbps=2), STOPPABLE).start()["a"].channel("b", "pay")
+        pay.deliver("first")
+        count, per_second, start = 800, 200, time.time() + 2
+        for first in range(0, count, 400):
+            pay.submit_many((f"payment-{number}", os.urandom(10_000), expiring_at(start + number / per_second))
+                            for number in range(first, first + 400))
+        later = [pay.outcome(f"payment-{number}").status for number in range(count - 300, count)]
+        self.assertGreater(later.count(200), len(later) // 10, "the late payments crowd out the others")

@@ -1,12 +1,14 @@
 """docs/operators/operating.md: `history` and `map publish --wait` say what happened."""
 
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 from channel import insist
+from known_bug import known_bug
 from member_group import Group
 from nodes import WallClock
-from plain_mesh import CaseTest, Mesh
+from plain_mesh import CaseTest, Mesh, star
 from waiting import awaited, sleep_until, within, written
 
 
@@ -68,3 +70,33 @@ class HistoryTest(CaseTest):
             done = publishing.result()
             self.assertTrue(done.stdout.startswith("Published"), done.stderr)
             self.assertNotEqual(done.returncode, 0, "every node is said to have it")
+
+    @known_bug("a bank that runs is called down")
+    def test_the_history_does_not_call_a_bank_down_that_runs_and_reports(self) -> None:
+        """The relays reach b and not a, as for a moment when they wake from a pause. Here that lasts."""
+        mesh = self.mesh().start()
+        awaited(lambda: mesh.operate("may-stop", "r1").returncode == 0, "the coordinator had heard every node", 0.3)
+        mesh.firewall.mute(mesh["a"])
+        for relay in ("r1", "r2", "r3"):
+            mesh[relay].restart()
+        rows = awaited(lambda: re.findall(r"(?:down|cut off): a\b", history(mesh)), "the history named the bank", 0.3)
+        self.assertNotIn("down: a", rows, "a bank that runs is called down")
+
+    @known_bug("it is shown as up")
+    def test_a_member_of_a_bank_that_only_receives_is_not_shown_as_up_without_its_relays(self) -> None:
+        network = star()
+        network.sessions = [row for row in network.sessions if row[0] == "b"]
+        mesh = self.mesh(network)
+        group = Group(mesh).start()
+        owner = group.roles()[0]
+
+        def is_shown_as_up() -> bool:
+            mesh["b"].channel("a").put(str(time.time()))
+            members = mesh.coordinator.api.request("GET", "/v1/nodes/a").json().get("members", [])
+            return len(members) == 3 and members[group.members.index(owner)]["state"] == "up"
+
+        awaited(is_shown_as_up, "the member had reported")
+        mesh.firewall.cut(owner, mesh["r1"], mesh["r2"], mesh["r3"])
+        mesh["b"].channel("a").deliver("through-another-member")
+        within(10, lambda: not is_shown_as_up(), 0.5)
+        self.assertFalse(within(10, is_shown_as_up, 0.5), "it is shown as up")
