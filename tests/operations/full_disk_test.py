@@ -106,8 +106,9 @@ class FullBtrfsTest(OwnDisk):
             self.fill()
             self.publish()
 
-    @known_bug("lost their room", by_chance=True)
+    @known_bug("lost their room")
     def test_each_map_is_kept_beside_a_writer_that_never_pauses(self) -> None:
+        """The writer must win one race for the room, and each map starts another. It usually wins within three."""
         self.fill()
         writer = self.enterContext(subprocess.Popen(
             [sys.executable, "-c", WRITES_WITHOUT_PAUSE, self.disk / "filler"]))
@@ -118,7 +119,7 @@ class FullBtrfsTest(OwnDisk):
                 return (self.disk / spare).stat().st_blocks > 0
             return False
 
-        for _ in range(6):
+        for _ in range(200):
             before = (self.disk / "map").read_bytes()
             self.operator.publish()
             eventually(lambda: (self.disk / "map").read_bytes() != before or not any(map(has_room, SPARES)),

@@ -63,35 +63,39 @@ TEST_F(ThreeRoutes, AreRefusedInTimeAfterALag) {
   known_bug("seconds_until", [&] { EXPECT_LE(seconds_until(Intake::kRefusing), 13); });
 }
 
+/// At most 7 s.
+Duration time_to_doubt_after_a_slight_lag(Duration start) {
+  StreamMesh mesh(small_network(), small_session(1));
+  const auto lag_by = [&](Duration most) {
+    for (const network::Link& link : mesh.mesh.network().links()) mesh.mesh.set_jitter(link.from, link.to, most);
+  };
+  mesh.mesh.time.run_for(start);
+  lag_by(300ms);
+  mesh.run_traffic(6s, 5);
+  lag_by(0s);
+  for (const size_t place : {0, 1}) mesh.process(mesh.mesh.network().neighbours(mesh.session.to)[place]).pause();
+  Duration waited{};
+  for (; waited < 7s && !mesh.report().checking_routes; waited += 50ms) {
+    mesh.offer(3000);
+    mesh.mesh.time.run_for(50ms);
+  }
+  return waited;
+}
+
 /// After a lag this slight, the time turns on when the round that first meets the cut happens to leave.
 TEST(SmallMesh, IsInDoubtInTimeAfterASlightLagWheneverThatBegan) {
-  Duration longest{};
-  for (Duration start{}; start < 300ms; start += 37ms) {
-    StreamMesh mesh(small_network(), small_session(1));
-    const auto lag_by = [&](Duration most) {
-      for (const network::Link& link : mesh.mesh.network().links()) mesh.mesh.set_jitter(link.from, link.to, most);
-    };
-    mesh.mesh.time.run_for(start);
-    lag_by(300ms);
-    mesh.run_traffic(6s, 5);
-    lag_by(0s);
-    for (const size_t place : {0, 1}) mesh.process(mesh.mesh.network().neighbours(mesh.session.to)[place]).pause();
-    Duration waited{};
-    for (; waited < 4s && !mesh.report().checking_routes; waited += 50ms) {
-      mesh.offer(3000);
-      mesh.mesh.time.run_for(50ms);
-    }
-    longest = std::max(longest, waited);
-  }
-  EXPECT_LT(longest / 1ms, 4000);
-  known_bug(
-      "longest", [&] { EXPECT_LT(longest / 1ms, 3000); }, KnownBug::kByChance);
+  for (Duration start{}; start < 300ms; start += 37ms) EXPECT_LT(time_to_doubt_after_a_slight_lag(start) / 1ms, 4000);
+  known_bug("too late", 100, [](uint64_t run) {
+    const Duration waited = time_to_doubt_after_a_slight_lag(37ms * run);
+    ASSERT_LT(waited / 1ms, 7000);
+    EXPECT_LT(waited / 1ms, 3000) << "too late";
+  });
 }
 
 /// Flippers let half of all traces through, and no generation has shown the session what they do to symbols.
 TEST(IdleSession, AcceptsNothingOneLeaseAfterFlippersHaveBrokenItsCut) {
   size_t accepting = 0;
-  for (uint64_t seed = 1; seed <= 60; ++seed) {
+  for (uint64_t seed = 1; seed <= 300; ++seed) {
     const DrawnNetwork id("a-r1 r1-b a-r2 r2-b a-r3 r3-b");
     StreamMesh mesh(id.network(), id.session(), {}, seed);
     trickle(mesh, 1s);
@@ -99,8 +103,8 @@ TEST(IdleSession, AcceptsNothingOneLeaseAfterFlippersHaveBrokenItsCut) {
     mesh.mesh.time.run_for(3100ms);
     accepting += mesh.intake() == Intake::kOpen ? 1 : 0;
   }
-  known_bug(
-      "accepting", [&] { EXPECT_EQ(accepting, 0U); }, KnownBug::kByChance);
+  EXPECT_LT(accepting, 60U);
+  known_bug("accepting", [&] { EXPECT_EQ(accepting, 0U); });
 }
 
 /// The bad relay leaves out what only it was sent, and mixes what the mixer has from the other relay already.

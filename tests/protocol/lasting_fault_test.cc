@@ -201,15 +201,14 @@ TEST(LastingFault, AnUplinkThatIsAlwaysLateCostsLittleThoughItCannotBeAvoided) {
 TEST(LastingFault, UplinksThatFailNowAndThenCostLittle) {
   const network::Network network = crossing(4, 0, 8);
   const NodeId liar = *network.find_node("ua2");
-  double worst = 0;
-  for (uint64_t seed = 1; seed <= 3 && worst < kPromised; ++seed) {
-    StreamMesh mesh(network, session_on(network, 2), {}, seed);
+  known_bug("too dear", 40, [&](uint64_t run) {
+    StreamMesh mesh(network, session_on(network, 2), {}, 1 + run);
     mesh.misbehave(liar, adversary::Misbehaviour::kLie);
     mesh.misbehave(*network.find_node("ua3"), adversary::Misbehaviour::kStall);
-    worst = std::max(worst, share_of_optimum(mesh, {liar}));
-  }
-  known_bug(
-      "too dear", [&] { EXPECT_LT(worst, kPromised) << "too dear"; }, KnownBug::kByChance);
+    const double share = share_of_optimum(mesh, {liar});
+    ASSERT_LT(share, 1.7);
+    EXPECT_LT(share, kPromised) << "too dear";
+  });
 }
 
 TEST(EndedFault, TopUpsAreSoonForgotten) {

@@ -97,12 +97,13 @@ SmallMap draw_map(Random& random) {
 
 class Trial {
  public:
-  /// With `flips`, every relay that fails for good rewrites what it forwards.
-  explicit Trial(uint64_t seed, bool flips = false)
+  /// With `flips`, every relay that fails for good rewrites what it forwards. Each `run` of a seed has the same map,
+  /// and other luck in the mesh.
+  explicit Trial(uint64_t seed, bool flips = false, uint64_t run = 0)
       : flips_(flips),
         random_(Random::from_seed(seed)),
         map_(draw_map(random_)),
-        mesh_({map_.nodes, map_.links, {}}, {NodeId{0}, NodeId{1}, 1, map_.z}, {}, seed, PacketFaults{}),
+        mesh_({map_.nodes, map_.links, {}}, {NodeId{0}, NodeId{1}, 1, map_.z}, {}, seed + (run << 32), PacketFaults{}),
         story_(fmt::format("seed {}, z = {}, {}", seed, map_.z, map_.drawing)) {}
 
   void end_with_failed_relays() {
@@ -114,6 +115,12 @@ class Trial {
       out = some_relays(map_.z + 2);
     fail_all(out);
     judge(out);
+  }
+
+  /// For a bug of rewriters: no other fault is reported.
+  void look_only_for(std::string_view fault) {
+    sought_ = fault;
+    end_with_failed_relays();
   }
 
   void end_with_a_dead_peer() {
@@ -215,7 +222,9 @@ class Trial {
       if (must_refuse && answer == '5' && since > kToRefuseIfCongested) faults.insert("a late 422");
       if (!may_refuse && (answer == '5' || answer == '4') && since > kToRecover) faults.insert("a wrong refusal");
     }
-    for (const std::string& fault : faults) ADD_FAILURE() << fault << ", " << story_ << "\n" << answers;
+    for (const std::string& fault : faults) {
+      if (sought_.empty() || fault == sought_) ADD_FAILURE() << fault << ", " << story_ << "\n" << answers;
+    }
   }
 
   bool flips_;
@@ -224,6 +233,7 @@ class Trial {
   StreamMesh mesh_;
   std::string story_;
   std::string last_attack_;
+  std::string_view sought_;
 };
 
 std::vector<uint64_t> seeds_or(std::vector<uint64_t> seeds) {
@@ -272,17 +282,16 @@ TEST(RareAnswers, AreInTimeForRelaysThatBeginToRewriteAfterALag) {
 
 TEST(RareAnswers, AreLastingRefusalsForRelaysThatRewrite) {
   known_bug(
-      "a late 422", [] { Trial(148, true).end_with_failed_relays(); }, KnownBug::kByChance);
+      "a late 422", 1, [](uint64_t /*run*/) { Trial(148, true).end_with_failed_relays(); }, KnownBug::kByChance);
 }
 
+/// About one run in 100 shows it.
 TEST(RareAnswers, AreNoAcceptanceOnARoundThatCrossesRewritersByChance) {
-  known_bug(
-      "a wrong 202", [] { Trial(820021, true).end_with_failed_relays(); }, KnownBug::kByChance);
+  known_bug("a wrong 202", 1500, [](uint64_t run) { Trial(820021, true, run).look_only_for("a wrong 202"); });
 }
 
 TEST(RareAnswers, AreNoRefusalBesideRewritersThatLeaveTheCutWhole) {
-  known_bug(
-      "a wrong refusal", [] { Trial(823008, true).end_with_failed_relays(); }, KnownBug::kByChance);
+  known_bug("a wrong refusal", 150, [](uint64_t run) { Trial(104, true, run).look_only_for("a wrong refusal"); });
 }
 
 TEST(RareAnswers, AreNoAcceptanceAfterACheckThatRanOutOfTime) { Trial(232114).end_with_failed_relays(); }

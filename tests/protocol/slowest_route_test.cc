@@ -203,12 +203,10 @@ TEST(SlowestRoute, KeepsItsConnectionAtWidthsThatDropEveryPing) {
 }
 
 TEST(SlowestRoute, KeepsItsConnectionThoughItCarriesTwelveKilobitsOrFewer) {
-  known_bug(
-      "stays_connected_at",
-      [] {
-        for (const double kbps : {12, 10, 8, 5}) EXPECT_TRUE(stays_connected_at(kbps)) << kbps;
-      },
-      KnownBug::kByChance);
+  known_bug("stays_connected_at", 32, [](uint64_t run) {
+    const double kbps = 12 - 0.25 * static_cast<double>(run);
+    EXPECT_TRUE(stays_connected_at(kbps)) << kbps;
+  });
 }
 
 TEST(LongLink, WhatItReleasesAfterARepairIsHeldAtTheReceiver) {

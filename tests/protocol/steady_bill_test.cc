@@ -66,15 +66,19 @@ double share_under_jitter(Duration most, uint64_t seed) {
   StreamMesh mesh(ocean, session, {}, seed);
   for (const network::Link& link : ocean.links()) mesh.mesh.set_jitter(link.from, link.to, most);
   mesh.run_traffic(10s, 5);
-  EXPECT_TRUE(mesh.drain(1min));
-  return share_of_optimum(mesh, [&] { mesh.run_traffic(20s, 5); });
+  EXPECT_TRUE(mesh.drain(10min));
+  return share_of_optimum(mesh, [&] {
+    mesh.run_traffic(20s, 5);
+    mesh.drain(10min);
+  });
 }
 
-/// About one run in 18 is too dear, so which do follows any change of timing.
 TEST(SteadyBill, IsNearTheOptimumThoughLinksLag) {
-  const double share = std::max({share_under_jitter(400ms, 6), share_under_jitter(800ms, 6)});
-  known_bug(
-      "share", [&] { EXPECT_LE(share, 1.15); }, KnownBug::kByChance);
+  known_bug("too dear", 80, [](uint64_t run) {
+    const double share = share_under_jitter(800ms, 6 + run);
+    ASSERT_LT(share, 1.5);
+    EXPECT_LE(share, 1.15) << "too dear";
+  });
 }
 
 }  // namespace

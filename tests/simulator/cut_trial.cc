@@ -29,7 +29,8 @@ class CutTrial {
     for (size_t spared = std::min<size_t>(world.z(), tier.size() - world.z() - 1); spared > 0; --spared) {
       tier.erase(tier.begin() + static_cast<ptrdiff_t>(random.below(tier.size())));
     }
-    const auto outage = static_cast<Outage>(random.below(kOutageNames.size()));
+    const std::optional<Duration> blackout = log_.reading().blackout;
+    const auto outage = blackout ? Outage::kPowerLoss : static_cast<Outage>(random.below(kOutageNames.size()));
     for (const NodeId relay : world.relays) fleet_.misbehave(relay, std::nullopt);
     // Or one that is killed would leave its links stalled, and its neighbours would never hear of its death.
     mesh_.time.run_for(1ms);
@@ -38,7 +39,9 @@ class CutTrial {
     const Instant broken = log_.now();
     await(kLongestToNotice, outage == Outage::kKill ? Intake::kRefusing : Intake::kChecking, Intake::kRefusing);
     const Duration to_notice = log_.now() - broken;
-    if (outage != Outage::kKill) {
+    if (blackout) {
+      keep(broken + *blackout - log_.now(), Intake::kChecking);
+    } else if (outage != Outage::kKill) {
       const bool is_stall = random.below(2) == 0;
       // A gateway times the silence by its own clock.
       const double drift = fleet_.settings().clock_drift;

@@ -48,12 +48,18 @@ struct Reading {
   /// Whether a bank that hurries also repeats a refused batch promptly. Otherwise each of a long chain waits up to 1.5
   /// s for its bank, and `progress` counts that against the gateway.
   bool prompt_chains = false;
+  /// An overload begins this much later. That keeps its map, traffic and hardships, and changes its luck.
+  Duration delay{};
+  /// If set, the trial of a cut is a loss of power that lasts this long.
+  std::optional<Duration> blackout;
 };
 
 /// The story of one run, and the first thing that went wrong in it.
 class Log {
  public:
   Log(const Runtime& time, Reading reading) : time_(time), start_(time.now()), reading_(std::move(reading)) {}
+
+  [[nodiscard]] const Reading& reading() const { return reading_; }
 
   [[nodiscard]] Instant now() const { return time_.now(); }
   [[nodiscard]] bool is_verbose() const { return reading_.verbose; }

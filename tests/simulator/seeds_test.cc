@@ -8,14 +8,20 @@
 namespace relaymesh::simulator {
 namespace {
 
-/// Any change to the protocol reshuffles the runs, so a rare bug may leave its few seeds without being fixed.
-constexpr KnownBug kRare = KnownBug::kByChance;
-
 void expect_to_pass(const std::string& checker, std::initializer_list<uint64_t> seeds, bool counts_delays = true) {
   for (const uint64_t seed : seeds) {
     const Outcome outcome = simulate(seed, false, {.only = {checker}, .counts_delays = counts_delays});
     if (outcome.violation) ADD_FAILURE() << seed << ": " << outcome.violation->message;
   }
+}
+
+/// The seeds take turns, and each turn begins a little later.
+Outcome expect_run_to_pass(const std::vector<uint64_t>& seeds, uint64_t run, Reading reading) {
+  const uint64_t seed = seeds[run % seeds.size()];
+  reading.delay = 13ms * (run / seeds.size());
+  Outcome outcome = simulate(seed, false, reading);
+  if (outcome.violation) ADD_FAILURE() << seed << ": " << outcome.violation->message;
+  return outcome;
 }
 
 TEST(Overload, NamesNoRelayWhoseSymbolsQueueForNarrowLinks) { expect_to_pass("blame", {100060556, 100060751}); }
@@ -36,8 +42,9 @@ TEST(Overload, RefusesNoBatchWithinZ) {
 TEST(Overload, RefusesNoBatchForASilenceThatAnAnswerHasDisproved) { expect_to_pass("blame", {100101109}); }
 
 TEST(Overload, RefusesNoBatchWhileHonestRelaysAreFarBehind) {
-  const auto run = [] { expect_to_pass("blame", {100060379, 100060954, 100070169}, /*counts_delays=*/false); };
-  known_bug("while it checks its routes", run, kRare);
+  known_bug("while it checks its routes", 40, [](uint64_t run) {
+    expect_run_to_pass({100070169, 100060954}, run, {.only = {"blame"}, .counts_delays = false});
+  });
 }
 
 TEST(UnheardPeer, IsSentNothingWhileNewBatchesAreTurnedAway) { expect_to_pass("restraint", {751329, 754665}); }
@@ -61,11 +68,10 @@ TEST(MovingAttack, HoldsUpNoSessionOfAThinMapForTwoSeconds) {
 }
 
 TEST(RepairedCut, AcceptsWithinTwoSecondsThoughTheFirstResendIsInVain) {
-  const auto run = [] {
-    const Outcome outcome = simulate(712433, /*with_cut=*/true, {.only = {"cut_timing"}});
+  known_bug("and not 202, after 2 s", 500, [](uint64_t run) {
+    const Outcome outcome = simulate(712433 + run, /*with_cut=*/true, {.only = {"cut_timing"}, .blackout = 2910ms});
     if (outcome.violation) ADD_FAILURE() << outcome.violation->message;
-  };
-  known_bug("and not 202, after 2 s", run, kRare);
+  });
 }
 
 TEST(TinySpool, DrainsOnceTheFaultsHaveEnded) {
@@ -74,21 +80,15 @@ TEST(TinySpool, DrainsOnceTheFaultsHaveEnded) {
 }
 
 TEST(Overload, LeavesEachSessionItsReservedRate) {
-  known_bug(
-      "behind its reserved",
-      [] {
-        expect_to_pass("reserve", {100050284, 100202563});
-      },
-      kRare);
+  known_bug("behind its reserved", 40, [](uint64_t run) {
+    expect_run_to_pass({100050284, 100202563}, run, {.only = {"reserve"}});
+  });
 }
 
 TEST(Overload, CarriesMostOfWhatTheMeshCould) {
-  known_bug(
-      "the mesh carried",
-      [] {
-        expect_to_pass("throughput", {100050574, 100200652, 100200856});
-      },
-      kRare);
+  known_bug("the mesh carried", 40, [](uint64_t run) {
+    EXPECT_GT(expect_run_to_pass({100200652, 100200856}, run, {.only = {"throughput"}}).share_carried.value_or(1), 0.4);
+  });
 }
 
 TEST(Overload, EndsNoConnection) { expect_to_pass("carriage", {100050201, 100050526}); }

@@ -44,6 +44,7 @@ class Overload {
       for (const NodeId node : kind) nodes_.start(node);
       mesh_.time.run_for(2500ms);
     }
+    mesh_.time.run_for(log_.reading().delay);
     const size_t heap_before = heap_bytes();
     offer_traffic();
     hardships_.begin(scenario_, bad_);
