@@ -10,10 +10,10 @@ Case = TypeVar("Case", bound=unittest.TestCase)
 Test = Callable[[Case], None]
 
 
-def known_bug(reason: str) -> Callable[[Test[Case]], Test[Case]]:
+def known_bug(reason: str, by_chance: bool = False) -> Callable[[Test[Case]], Test[Case]]:
     """The test must fail an assertion whose text matches `reason`.
 
-    Unlike with `unittest.expectedFailure`, any other failure counts. So does a pass.
+    Unlike with `unittest.expectedFailure`, any other failure counts. So does a pass, unless the bug shows by chance.
     """
 
     def mark(test: Test[Case]) -> Test[Case]:
@@ -26,7 +26,7 @@ def known_bug(reason: str) -> Callable[[Test[Case]], Test[Case]]:
                     raise
                 print(f"expected failure: {failure}")
                 return
-            case.fail("the known bug did not show: if it is fixed, take the mark off")
+            case.assertTrue(by_chance, "the known bug did not show: if it is fixed, take the mark off")
 
         return marked
 
