@@ -207,7 +207,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 
 - [A bank is shown as down when only one member has lost its relays](bugs/cut-off-owner-shows-its-bank-as-down.md)
 - [A batch that is pending before one with `Batch-Sent-Before` can end void](bugs/sent-before-spares-a-signed-batch.md)
-- [A clock that has stepped often silences its gateway (open)](bugs/often-stepped-clock-silences-its-gateway.md)
+- [A clock that has stepped often silenced its gateway](bugs/often-stepped-clock-silences-its-gateway.md)
 - [A coordinator that was down while a thief's maps were undone keeps them as those versions (open)](bugs/absent-coordinator-keeps-a-thiefs-maps.md)
 - [A fault that could not be avoided held a session on stripes, whatever they cost](bugs/stripes-whatever-they-cost.md)
 - [A follower that stays too slow leaves its shard with two copies (open)](bugs/slow-follower-leaves-two-copies.md)

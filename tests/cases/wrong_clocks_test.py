@@ -3,7 +3,6 @@
 import time
 
 from channel import Channel
-from known_bug import known_bug
 from member_group import Group
 from nodes import Node, WallClock, clock_out_by
 from plain_mesh import CaseTest
@@ -56,7 +55,6 @@ class WrongClocksTest(CaseTest):
         take_over(first, fast)
         self.assertTrue(is_delivered_soon(first.channel("b"), "after"), "the peer refuses the third takeover")
 
-    @known_bug("the receiver is no longer heard")
     def test_a_clock_that_has_stepped_often_can_be_set_back(self) -> None:
         """Each step begins a new boot, of which other nodes remember 1,024. A batch makes the receiver notice it."""
         mesh = self.mesh()

@@ -175,6 +175,33 @@ TEST(ReplayGuard, KeepsNoMarksForMessagesThatAreOldAndStillRefusesThem) {
   EXPECT_FALSE(guard.is_new(NodeId{1}, stamp(3, 20'001)));
 }
 
+TEST(ReplayGuard, HearsAClockThatIsSetBackAfterHoursOfStepsAndRefusesTheOldBoots) {
+  VirtualTime time;
+  protocol::ReplayGuard guard(time);
+  const NodeId origin{1};
+  constexpr uint32_t kSteps = 18'000;
+  const auto first_of = [](uint32_t boot) { return wire::Stamp{{boot, 100'000 + boot}, 1}; };
+  for (uint32_t boot = 0; boot < kSteps; ++boot) {
+    ASSERT_TRUE(guard.is_new(origin, first_of(boot)));
+    time.run_for(500ms);
+  }
+  // Each worker has a boot of its own, and neither may push out the other.
+  for (uint64_t count = 1; count < 3; ++count) {
+    for (const uint32_t boot : {kSteps, kSteps + 1}) EXPECT_TRUE(guard.is_new(origin, {{boot, 1000}, count}));
+  }
+  for (uint32_t boot = 1000; boot < kSteps; boot += 100) EXPECT_FALSE(guard.is_new(origin, first_of(boot)));
+  EXPECT_TRUE(guard.is_new(origin, {{1000, 101'001}, 2})) << "a forgotten boot may still run";
+  EXPECT_FALSE(guard.is_new(origin, first_of(1000)));
+}
+
+TEST(ReplayGuard, RefusesBootsThatComeTooFastForTheirNumbersToBeKept) {
+  VirtualTime time;
+  protocol::ReplayGuard guard(time);
+  const auto first_of = [](uint32_t boot) { return wire::Stamp{{boot, 100'000 + boot}, 1}; };
+  for (uint32_t boot = 0; boot < 18'000; ++boot) ASSERT_TRUE(guard.is_new(NodeId{1}, first_of(boot)));
+  for (uint32_t boot = 0; boot < 18'000; boot += 100) EXPECT_FALSE(guard.is_new(NodeId{1}, first_of(boot)));
+}
+
 TEST(ReplayGuard, AdmitsEachStampOnceInAnyOrderAndAcrossRestarts) {
   VirtualTime time;
   protocol::ReplayGuard guard(time);

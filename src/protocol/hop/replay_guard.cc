@@ -8,6 +8,8 @@ namespace {
 
 /// For each origin.
 constexpr size_t kMaxBoots = 1024;
+/// A clock that steps twice a second takes over a plan's lifetime to make so many.
+constexpr size_t kMaxForgottenBoots = 16'384;
 constexpr size_t kMaxFloors = 32'768;
 /// Of 64 messages each: a second or more of the busiest gateway's.
 constexpr uint64_t kWindowWords = 256;
@@ -20,20 +22,35 @@ ReplayGuard::Boot* ReplayGuard::hear(NodeId id, const wire::Moment& moment) {
   auto boot = origin.boots.find(moment.boot);
   if (boot == origin.boots.end()) {
     if (moment.unix_s < origin.boots_from_s && runtime_.now() < origin.lapses) return nullptr;
-    if (origin.boots.size() == kMaxBoots) {
-      const auto oldest = std::ranges::min_element(origin.boots, {}, [](auto& entry) { return entry.second.latest_s; });
-      origin.boots_from_s = oldest->second.latest_s + 1;
-      origin.lapses = runtime_.now() + wire::kPlanLifetime;
-      origin.floors -= oldest->second.floors.size();
-      origin.boots.erase(oldest);
+    Boot heard{moment.unix_s, runtime_.now()};
+    for (const ForgottenBoot& past : origin.forgotten) {
+      if (past.number == moment.boot) heard.known_from_s = int64_t{past.latest_s} + 1;
     }
-    boot = origin.boots.emplace(moment.boot, Boot{moment.unix_s, runtime_.now()}).first;
+    if (moment.unix_s < heard.known_from_s) return nullptr;
+    if (origin.boots.size() == kMaxBoots) forget_a_boot(origin);
+    boot = origin.boots.emplace(moment.boot, std::move(heard)).first;
   }
+  if (moment.unix_s < boot->second.known_from_s) return nullptr;
   if (moment.unix_s > boot->second.latest_s) {
     boot->second.latest_s = moment.unix_s;
     boot->second.advanced = runtime_.now();
   }
   return &boot->second;
+}
+
+void ReplayGuard::forget_a_boot(Origin& origin) {
+  // By this node's clock, since a boot that still runs may have the earliest dates.
+  const auto stalest = std::ranges::min_element(origin.boots, {}, [](auto& entry) { return entry.second.advanced; });
+  if (origin.forgotten.size() == kMaxForgottenBoots) {
+    const ForgottenBoot& first = origin.forgotten.front();
+    if (runtime_.now() >= origin.lapses) origin.boots_from_s = 0;
+    origin.boots_from_s = std::max(origin.boots_from_s, int64_t{first.latest_s} + 1);
+    origin.lapses = first.forgotten + wire::kPlanLifetime;
+    origin.forgotten.erase(origin.forgotten.begin());
+  }
+  origin.forgotten.push_back({stalest->first, static_cast<uint32_t>(stalest->second.latest_s), runtime_.now()});
+  origin.floors -= stalest->second.floors.size();
+  origin.boots.erase(stalest);
 }
 
 bool ReplayGuard::is_new(NodeId origin, const wire::Stamp& stamp) {

@@ -60,17 +60,27 @@ class ReplayGuard {
     /// By date of issue. Flat, since thousands of small and lasting nodes would each pin a page among the buffers.
     boost::container::flat_map<std::pair<int64_t, wire::PlanId>, Floor> floors;
     int64_t floors_from_s = 0;  ///< Earlier plans have lost theirs.
+    int64_t known_from_s = 0;   ///< What it signed earlier has been forgotten.
+  };
+  /// Enough to refuse what a boot has signed, and nothing of any other.
+  struct ForgottenBoot {
+    uint32_t number = 0;
+    uint32_t latest_s = 0;
+    Instant forgotten;
   };
   struct Origin {
     boost::container::flat_map<uint32_t, Boot> boots;
+    std::vector<ForgottenBoot> forgotten;  ///< Oldest first.
     size_t floors = 0;
-    /// Boots that ended earlier have been forgotten. That lapses, or a clock that was set back would be locked out.
+    /// Boots that ended earlier have lost even their numbers. That lapses a plan's lifetime after they were forgotten,
+    /// or a clock that was set back would be locked out.
     int64_t boots_from_s = 0;
     Instant lapses;
   };
 
   /// Null if it has been forgotten.
   Boot* hear(NodeId id, const wire::Moment& moment);
+  void forget_a_boot(Origin& origin);
   static void refuse_below(Boot& boot, uint64_t count);
   static void drop_expired_floors(Origin& origin, Boot& boot);
   static void drop_floors(Origin& origin, Boot& boot, size_t oldest);
