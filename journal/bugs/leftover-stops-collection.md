@@ -7,4 +7,7 @@
 - **Test:** `CollectorFaults.AnImportersLeftoverOfTheSameNumberHoldsUpNoCollection` and the one after it.
 - **Cost:** A look lists `done` whenever a file is unread, where it did only if one was gone.
 - **Still open:** Another tester (a model) deleted the batch's file and left `SEQ-NAME.log` in view. It is not named as vanished, and `--collect removed` waits, until the log goes. Status names the log.
-  No fix was tried. The cursor has no names, and `files` must work with no gateway. And a file that an importer renames or unpacks in place would be collected before it is imported. `InboxGoes.AnImportersLeftoverHidesNoVanishedFile` is expected to fail.
+  `InboxGoes.AnImportersLeftoverHidesNoVanishedFile` is expected to fail.
+- **What was tried:** Each look asked the gateway for the batches in view, and took one for gone if no file of its number had its bytes. The log then hid nothing.
+  But an importer that unpacks a file in place leaves the same folder: the batch's file gone, and other bytes under its number. That batch was called vanished, and `--collect removed` collected it before it was imported. `InboxGoes.AFileThatIsUnpackedInPlaceIsNeitherCollectedNorVanished` shows both, so the change was taken out.
+  Nothing in the folder tells the two apart, so the batch is held. Only naming it as vanished was not built: that invites a `files fetch` of a payment that is being imported.

@@ -446,6 +446,17 @@ TEST_F(InboxGoes, AnImportersLeftoverHidesNoVanishedFile) {
   known_bug("hides it", [&] { EXPECT_THAT(vanished, ElementsAre(1)) << "the log hides it"; });
 }
 
+TEST_F(InboxGoes, AFileThatIsUnpackedInPlaceIsNeitherCollectedNorVanished) {
+  for (const Collected when : {Collected::kOnceDone, Collected::kOnceRemoved}) {
+    when_ = when;
+    show(1);
+    write(file(1).concat(".xml"), "yet to be imported");
+    fs::remove(file(1));
+    EXPECT_THAT(look(), IsEmpty());
+    EXPECT_EQ(gateway_.collected, 0);
+  }
+}
+
 TEST_F(InboxGoes, NeverAndTheMarkCoversOnlyAnUnbrokenRunOfDoneFiles) {
   show(4);
   finish(1);
