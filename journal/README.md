@@ -650,6 +650,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [An `in` bridge did not start where its machine's name did not resolve](bugs/bridge-resolves-its-host.md)
 - [An inbox at `max_names` took 1,100 bytes of its vault for each batch](bugs/names-at-their-limit-bloat-the-vault.md)
 - [An old disk with no agreement served a stopped payment of an ended channel](bugs/old-disk-shows-an-ended-channels-outcome.md)
+- [A plain `statement from` made an old disk serve a stopped payment](bugs/plain-statement-shows-a-stopped-payment.md)
 - [An owner of 0.6.0 dropped the expiry and properties of a `POST`'s parts](bugs/old-owner-drops-a-parts-expiry.md)
 - [An `out` bridge did not start with its settings from a pipe](bugs/out-bridge-refuses-settings-from-a-pipe.md)
 - [An `rm -r` that failed on a new file collected the unread files](bugs/failed-rm-collects-unread.md)

@@ -63,6 +63,29 @@ class Ending : public ::testing::Test, public TwoBanks {
   int files = 0;
 };
 
+TEST_F(Ending, APlainStatementDoesNotMakeAnOldDiskServeAStoppedPayment) {
+  publish({{.from = kAlpha, .to = kBeta, .channels = {"pay"}, .stoppable = {"pay"}}});
+  in_channel = "pay";
+  connect();
+  channel->loses_statuses = true;
+  put({.id = "late", .expires_at = custody::signing_time(time.wall_time() + 5s)}, content("late"), 0s).value();
+  time.run_for(1s);
+  channel.reset();
+  ASSERT_TRUE(get(1));
+  const SimulatedDisk::Image unheard = beta.disk.snapshot();
+  restart(beta, {});
+  time.run_for(10s);
+  connect();
+  ASSERT_EQ(value_of(receipt("late")).fate(), custody::Fate::kInDoubt);
+  publish({});
+  ASSERT_TRUE(state(Side::kOutbox));
+  publish({});
+  restore(unheard);
+  EXPECT_THAT(state(Side::kInbox), IsRefused(kCatchingUp));
+  EXPECT_THAT(get(1), IsRefused(kCatchingUp));
+  EXPECT_TRUE(state(Side::kInbox, 1));
+}
+
 TEST_F(Ending, ARestoredDiskHoldsWhatItHasAsUncollectedThoughNoSessionIsLeft) {
   put_all({"a"});
   const SimulatedDisk::Image before_the_end = beta.disk.snapshot();

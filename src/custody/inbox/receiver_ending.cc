@@ -101,6 +101,14 @@ void Receiver::final_statement(std::optional<uint64_t> through, Reply<std::strin
   if (context_.displaced) return reply(context_.refuse_catching_up(book_.label()));
   if (const Outcome<void> writable = context_.check_disk(); !writable) return reply(tl::unexpected(writable.error()));
   if (!through && may_lack_batches()) return reply(refuse(kCatchingUp, "{}", doubt_of_end()));
+  // The numbers may be right and the outcomes wrong, and a statement ends the doubt about both.
+  if (!through && showable() < durable_) {
+    return reply(refuse(kCatchingUp,
+                        "the session from {} left the map before it confirmed the outcome of batch {} to this disk. "
+                        "Ask the operator to bring it back. Or check that the sender has the same outcome as this "
+                        "disk for each batch from there on, and run `relaymesh statement from {} --through LAST`",
+                        book_.label(), showable() + 1, book_.key().with.arguments()));
+  }
   if (through && *through < durable_) {
     return reply(
         refuse(kInvalid, "this disk has batch {} from {}, so {} was not the last", durable_, book_.label(), *through));
