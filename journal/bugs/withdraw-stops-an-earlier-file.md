@@ -18,3 +18,13 @@ That fix went by the last report, so it missed a file that had come since, and a
 - **Options that lost:** two reports in a row, which doubles the wait. A mark on each batch of the hot folders, which older gateways would refuse.
 - **What it cannot see:** hot folders that have never reported to this gateway or member, or that stopped before its restart while a standby's go on.
 - **Test:** `test_the_command_stops_no_earlier_file_before_the_hot_folders_have_reported_a_later_one`, `test_a_restarted_gateway_does_not_take_silent_hot_folders_for_none` and `test_a_standbys_reports_say_nothing_of_the_files_of_silent_hot_folders`.
+
+## A name that was used before
+
+An independent tester (a model) found that only a name's first use was guarded. With a third file waiting, the command named the second as the latest, and then stopped it. It also stopped a batch of `send` while a file of its name waited.
+
+- **Cause:** the report listed only names that the folders had twice, and was searched by id. Such a list cannot say whether the later file is a batch yet.
+- **Fix:** the report also lists the names of files that are not submitted, or were refused. The gateway looks up the batch's file name in that list, and the command names no batch as the latest while it is there.
+- **Cost:** the error that names the latest id can take 2 s more. A report has room for 20,000 names, and a peer with more needs `--exact`.
+- **Left:** a later file that is being uploaded, or whose answer was lost, is in neither state. It guards only the batch whose id is the name.
+- **Test:** `test_the_command_stops_no_file_of_a_name_in_daily_use_while_a_later_one_waits` and `test_the_command_stops_no_batch_of_another_program_while_a_file_of_its_name_waits`.

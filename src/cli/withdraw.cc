@@ -53,8 +53,8 @@ std::optional<LaterFile> later_file_in(const boost::json::value& answer, Clock::
 }
 
 /// Waits for the hot folders to look again, if the bank has any.
-LaterFile ask_hot_folders(bank::Client& client, const WithdrawOptions& options) {
-  const std::string id = io::percent_encode(options.id);
+LaterFile ask_hot_folders(bank::Client& client, const WithdrawOptions& options, const std::string& batch_id) {
+  const std::string id = io::percent_encode(batch_id);
   for (const Clock::time_point began = Clock::now();; std::this_thread::sleep_for(100ms)) {
     const Clock::duration elapsed = Clock::now() - began;
     Result<bank::Answer> answer = client.look(bank::peer_path("outbox", options.peer, "?id=" + id));
@@ -73,7 +73,7 @@ LaterFile ask_hot_folders(bank::Client& client, const WithdrawOptions& options) 
 /// Fails unless the id is known to name the latest file of that name, if it names any.
 Status check_is_latest(bank::Client& client, const WithdrawOptions& options, Clock::time_point deadline) {
   // They come first, since a file goes from there to the gateway.
-  const LaterFile in_folders = ask_hot_folders(client, options);
+  const LaterFile in_folders = ask_hot_folders(client, options, options.id);
   for (;; std::this_thread::sleep_for(500ms)) {
     Result<std::string> later = find_later_namesake(client, options);
     const bool catches_up = !later && client.gateway_catches_up();
@@ -83,7 +83,9 @@ Status check_is_latest(bank::Client& client, const WithdrawOptions& options, Clo
     // The disk's word will do. Any later file that an old disk lacks has reached the peer, behind the earlier batch.
     if (const std::string latest = bank::text_at(trace, "/latest_id"); catches_up && !latest.empty())
       later = latest == options.id ? "" : latest;
-    if (!later.value_or("").empty()) {
+    // The file that waits may be that very batch, or come after it.
+    if (!later.value_or("").empty() &&
+        (in_folders != LaterFile::kWaits || ask_hot_folders(client, options, *later) == LaterFile::kNone)) {
       return fail(
           "{0:?} is the id of an earlier batch. The latest file of that name has the id {1:?}: withdraw that, or "
           "give --exact for the earlier one",
@@ -91,8 +93,8 @@ Status check_is_latest(bank::Client& client, const WithdrawOptions& options, Clo
     }
     if (in_folders == LaterFile::kWaits || bank::flag_at(trace, "/later_file_waits")) {
       return fail(
-          "{:?} is the id of an earlier batch, so nothing was withdrawn. A later file of that name is not known to be "
-          "accepted: take it out of the hot folders, or give --exact for the earlier one",
+          "the latest file with the name of {:?} is not known to be accepted, so nothing was withdrawn: take it out of "
+          "the hot folders, or give --exact for an earlier batch that has this id",
           options.id);
     }
     if (later && in_folders == LaterFile::kNone) return {};

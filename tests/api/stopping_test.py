@@ -1,5 +1,6 @@
 """Batches that expire or are withdrawn, by HTTP, by command and by hot folder."""
 
+import hashlib
 import json
 import shutil
 import signal
@@ -180,6 +181,39 @@ class StoppingTest(TwoBanks):
         eventually(lambda: self.a.curl("GET", "/v1/trace/b/EOD.csv?channel=pay").json.get("later_file_waits"),
                    "the folders had reported it")
         self.assertIn("nothing was withdrawn",
+                      self.a.command("withdraw", "b", "EOD.csv", "--channel", "pay", "--wait", "0", status=1))
+        self.b.start()
+        self.assertEqual(self.ask("GET", "EOD.csv").status, 200)
+
+    def test_the_command_stops_no_file_of_a_name_in_daily_use_while_a_later_one_waits(self) -> None:
+        outbox = self.files / self.a.name / "outbox/b@pay"
+        self.serve_folders(self.a)
+        eventually(outbox.exists, "the outbox was made")
+        drop_file(outbox / "EOD.csv", b"monday")
+        eventually((self.files / self.a.name / "sent/b@pay/EOD.csv").exists, "it was delivered")
+        self.stop_receiver()
+        good, mistaken = (f"EOD.csv~{hashlib.sha256(each).hexdigest()[:32]}" for each in (b"good", b"mistaken"))
+        drop_file(outbox / "EOD.csv", b"good")
+        eventually(lambda: self.ask("GET", good, 0).status == 202, "it was accepted")
+        (outbox / "EOD.csv").write_bytes(b"mistaken")
+        words = ("--channel", "pay", "--wait", "0")
+        for batch_id in ("EOD.csv", good):
+            self.assertIn("take it out of the hot folders", self.a.command("withdraw", "b", batch_id, *words, status=1))
+        drop_file(outbox / "EOD.csv", b"mistaken")
+        eventually(lambda: self.ask("GET", mistaken, 0).status == 202, "it was accepted")
+        self.assertIn(f'has the id "{mistaken}"', self.a.command("withdraw", "b", "EOD.csv", *words, status=1))
+        self.assertIn("has stored your wish", self.a.command("withdraw", "b", mistaken, *words, status=1))
+        self.b.start()
+        self.assertEqual([self.ask("GET", each).status for each in (good, mistaken)], [200, 410])
+
+    def test_the_command_stops_no_batch_of_another_program_while_a_file_of_its_name_waits(self) -> None:
+        self.stop_receiver()
+        self.assertEqual(self.pay("EOD.csv", wait=0).status, 202)
+        outbox = self.files / self.a.name / "outbox/b@pay"
+        self.serve_folders(self.a)
+        eventually(outbox.exists, "the outbox was made")
+        (outbox / "EOD.csv").write_bytes(b"mistaken")
+        self.assertIn("take it out of the hot folders",
                       self.a.command("withdraw", "b", "EOD.csv", "--channel", "pay", "--wait", "0", status=1))
         self.b.start()
         self.assertEqual(self.ask("GET", "EOD.csv").status, 200)

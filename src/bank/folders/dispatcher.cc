@@ -52,6 +52,13 @@ Status give_id(Parcel& parcel, char separator) {
 
 }  // namespace
 
+std::function<bool(const NumberedFile&)> Dispatcher::unsent_test(const std::filesystem::path& private_folder) {
+  const std::optional<Position> position = load_position(private_folder / kPositionFile);
+  return [tried = position ? last_tried(*position) : UINT64_MAX](const NumberedFile& file) {
+    return file.separator == kNoIdYet || file.number > tried;
+  };
+}
+
 Status Dispatcher::step(Duration wait) {
   if (queue_.empty()) folder_.await_taken(wait);
   // They stay in doubt for as long as the gateway cannot tell.

@@ -19,15 +19,19 @@ class Dispatcher {
       : client_(client),
         folder_(folder),
         to_(std::move(to).value_or(folder.peer())),
-        position_file_(private_folder / "position.json") {}
+        position_file_(private_folder / kPositionFile) {}
 
   /// Sends a group of files and files a group of receipts, or waits for either. After an error, every file is still in
   /// its place in the order: try again later.
   Status step(Duration wait);
 
   [[nodiscard]] size_t files_on_their_way() const { return queue_.size(); }
+  /// Whether the gateway is sure not to have accepted a file of `sending`. It goes by the disk, so any thread may ask.
+  static std::function<bool(const NumberedFile&)> unsent_test(const std::filesystem::path& private_folder);
 
  private:
+  static constexpr std::string_view kPositionFile = "position.json";
+
   using Group = std::vector<Parcel*>;
   struct Verdict {
     /// Empty if the file may go.

@@ -29,7 +29,7 @@ constexpr Duration kLookInterval = 1s;
 constexpr int kLooksBetweenLooks = 10;
 constexpr Duration kPeersInterval = 2s;
 constexpr size_t kMostReportedFiles = 20;
-constexpr size_t kMostRepeatedNames = 1000;
+constexpr size_t kMostReportedNames = 20'000;
 constexpr size_t kMostNamedFiles = 5;
 constexpr std::string_view kMainJob = "listing peers";
 constexpr std::string_view kHeldBatches =
@@ -284,22 +284,26 @@ class HotFolders {
   }
 
   /// So that `withdraw` does not take a pending file for a later one of its name, which the gateway has yet to see.
-  /// Fails unless it can name them all.
-  [[nodiscard]] Result<json::array> repeated_names(const std::string& peer) const {
-    const fs::path sending = root_ / "sending" / peer;
-    RM_ASSIGN(std::vector<NumberedFile> taken, list_numbered(sending));
-    if (taken.empty()) return json::array();
+  /// It adds nothing unless it can name them all, within what is left of `room`.
+  Status add_later_names(const std::string& peer, size_t& room, json::object& part) const {
+    const auto is_unsent = Dispatcher::unsent_test(root_ / kPrivateFolder / "to" / peer);
     // In the order in which files move, so that none slips between the two lists.
     RM_ASSIGN(const auto dropped, list_names(root_ / "outbox" / peer));
-    RM_ASSIGN(taken, list_numbered(sending));
-    std::multiset<std::string> names(dropped.begin(), dropped.end());
-    for (NumberedFile& file : taken) names.insert(std::move(file.name));
-    json::array repeated;
-    for (auto name = names.begin(); name != names.end(); name = names.upper_bound(*name)) {
-      if (names.count(*name) > 1) repeated.emplace_back(as_utf8(*name));
+    RM_ASSIGN(const std::vector<NumberedFile> taken, list_numbered(root_ / "sending" / peer));
+    std::set<std::string> unsent(dropped.begin(), dropped.end());
+    std::set<std::string> seen;
+    std::set<std::string> repeated;
+    for (const NumberedFile& file : taken) {
+      if (is_unsent(file)) unsent.insert(file.name);
+      if (!seen.insert(file.name).second) repeated.insert(file.name);
     }
-    if (repeated.size() > kMostRepeatedNames) return fail("too many names are repeated");
-    return repeated;
+    if (unsent.size() + repeated.size() > room) return fail("there are too many names");
+    room -= unsent.size() + repeated.size();
+    for (const auto& [key, names] : {std::pair("unsent_names", &unsent), std::pair("repeated_names", &repeated)}) {
+      json::array& list = part[key].emplace_array();
+      for (const std::string& name : *names) list.emplace_back(as_utf8(name));
+    }
+    return {};
   }
 
   /// For the gateway's status and metrics, where the bank's monitoring looks.
@@ -328,6 +332,7 @@ class HotFolders {
     };
     describe("", strays_.all());
     json::array peers;
+    size_t room_for_names = kMostReportedNames;
     for (const auto& [peer, tally] : tallies) {
       const auto sender = senders_.find(peer);
       for (const std::string& name : names_in(root_ / "reasons" / peer)) {
@@ -343,7 +348,7 @@ class HotFolders {
            {"unread_files", tally.unread_files},
            {"vanished_files", tally.vanished_files},
            {"oldest_unread", as_utf8(tally.oldest_unread)}});
-      if (const Result<json::array> names = repeated_names(peer)) peers.back().as_object()["repeated_names"] = *names;
+      std::ignore = add_later_names(peer, room_for_names, peers.back().as_object());
     }
     return {{"reporter", reporter_},
             {"rest_ms", std::min<int64_t>(rest / 1ms, UINT32_MAX)},

@@ -42,6 +42,7 @@ Result<FolderReport> FolderReport::parse(const json::object& body, Instant now) 
       if (const json::value* names = given.as_object().if_contains("repeated_names")) {
         std::set<std::string>& repeated = peer.repeated_names.emplace();
         for (const json::value& name : names->as_array()) repeated.insert(plain_text(name));
+        for (const json::value& name : given.at("unsent_names").as_array()) peer.unsent_names.insert(plain_text(name));
       }
     }
     for (const json::value& problem : body.at("problems").as_array())
@@ -96,10 +97,12 @@ std::optional<Instant> FolderReport::knows_names_as_of(const std::string& peer) 
   return earliest;
 }
 
-bool FolderReport::repeats(const std::string& peer, const std::string& name) const {
+bool FolderReport::has_later_file(const std::string& peer, const std::string& id, const std::string& name) const {
   return std::ranges::any_of(parts, [&](const auto& part) {
     const auto given = part->peers.find(peer);
-    return given != part->peers.end() && given->second.repeated_names && given->second.repeated_names->contains(name);
+    if (given == part->peers.end() || !given->second.repeated_names) return false;
+    const Peer& files = given->second;
+    return files.repeated_names->contains(id) || files.unsent_names.contains(id) || files.unsent_names.contains(name);
   });
 }
 

@@ -31,7 +31,9 @@ struct FolderReport {
   struct Peer {
     std::array<uint64_t, kCounts.size()> counts{};
     std::string oldest_unread;
-    /// Of the files in `sending` that a later one of the same name follows, there or in the outbox.
+    /// Of the files that have yet to be submitted, or were refused. Each is later than any batch of its name.
+    std::set<std::string> unsent_names;
+    /// Of the files in `sending` that a later one of the same name follows there, which may have been accepted too.
     /// Nothing if the hot folders could not name them all, or are too old to.
     std::optional<std::set<std::string>> repeated_names;
   };
@@ -64,7 +66,8 @@ struct FolderReport {
   [[nodiscard]] boost::json::object view(Instant now) const;
   /// Of a sum: a time at which that peer's `repeated_names` were all that there were.
   [[nodiscard]] std::optional<Instant> knows_names_as_of(const std::string& peer) const;
-  [[nodiscard]] bool repeats(const std::string& peer, const std::string& name) const;
+  /// Whether a file may follow the batch that has this id and this file's name.
+  [[nodiscard]] bool has_later_file(const std::string& peer, const std::string& id, const std::string& name) const;
 };
 
 /// Remembers across restarts that the bank has hot folders, so that silent ones do not pass for none. Copies share it.

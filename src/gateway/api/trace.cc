@@ -117,6 +117,12 @@ bool may_be_of_silent_folders(const Call& call, const ChannelId& to, const std::
   return sent->state == custody::SentBatch::State::kPending && sent->batch.details.accepted_at <= silent_by;
 }
 
+std::string file_name_of(const Call& call, const ChannelId& to, const std::string& id) {
+  const custody::Outcome<custody::SentBatch> sent = call.gateway().custody(to).find_sent(to, id);
+  // While the gateway catches up, it goes by how the hot folders make an id.
+  return sent ? sent->batch.name : id.substr(0, id.rfind('~'));
+}
+
 /// Whether a file of that name follows the first on its way to the channel that was asked about, perhaps as no batch.
 json::object later_files(const Trace& trace) {
   const auto has_upload = [&](const TraceFindings& side) {
@@ -218,7 +224,7 @@ void finish_trace(Trace trace, std::vector<SideSearch> searches) {
 void add_later_files(const Call& call, const ChannelId& to, const std::string& name, json::object& view) {
   const std::optional<FolderReport>& folders = call.api().folders;
   const std::string peer = call.gateway().names_of(to).label();
-  view["later_file_waits"] = folders && folders->repeats(peer, name);
+  view["later_file_waits"] = folders && folders->has_later_file(peer, name, file_name_of(call, to, name));
   if (!folders && !call.api().folder_mark.is_set()) return;
   std::optional<Instant> as_of = folders ? folders->knows_names_as_of(peer) : std::nullopt;
   if (as_of && folders->last_of_silent && may_be_of_silent_folders(call, to, name, *folders->last_of_silent))
