@@ -44,7 +44,34 @@ bool was_away(const Overview& overview, NodeId id, Instant began) {
          (watched != nullptr && began < watched->heard - watched->status.uptime + kSettlingTakes);
 }
 
+/// Each running relay that an absent bank has a link to, or that is on the `routes` of its sessions, with that bank.
+std::map<NodeId, NodeId> relays_of(const network::Network& network, const std::set<NodeId>& absent,
+                                   const std::set<planner::Route>& routes, const std::set<NodeId>& down) {
+  std::map<NodeId, NodeId> banks;
+  std::set<NodeId> seen;
+  for (const planner::Route& route : routes) {
+    for (const NodeId bank : {route.front(), route.back()}) {
+      if (!absent.contains(bank)) continue;
+      for (const NodeId relay : route) banks.emplace(relay, bank);
+      if (!seen.insert(bank).second) continue;
+      for (const NodeId relay : network.neighbours(bank)) banks.emplace(relay, bank);
+    }
+  }
+  std::erase_if(banks, [&](const auto& entry) { return down.contains(entry.first); });
+  return banks;
+}
+
 }  // namespace
+
+std::set<NodeId> absent_banks(const Overview& overview) {
+  std::set<NodeId> banks;
+  for (const network::Session& session : overview.map.network.sessions()) {
+    for (const NodeId bank : {session.from, session.to}) {
+      if (overview.health.has_failed(bank)) banks.insert(bank);
+    }
+  }
+  return banks;
+}
 
 std::vector<NodeId> running_relays(const Overview& overview) {
   std::vector<NodeId> relays;
@@ -112,21 +139,26 @@ std::vector<planner::Trouble> troubles_to_outlast(const Overview& overview) {
 }
 
 Result<StopAnswer> judge_stop(const network::Map& map, const Tier& tier, std::span<const planner::Trouble> troubles,
-                              std::span<const NodeId> unheard, const StopQuestion& question, size_t threads,
-                              const std::stop_token& stop) {
+                              std::span<const NodeId> unheard, const std::set<NodeId>& absent,
+                              const StopQuestion& question, size_t threads, const std::stop_token& stop) {
   const network::Network& network = map.network;
   std::vector<NodeId> may_stop = question.relays;
   json::array must_wait;
   std::set<planner::Route> rests_on;
+  std::map<NodeId, NodeId> unprobed;
+  const auto is_unprobed = [&](NodeId relay) { return unprobed.contains(relay); };
   const auto add = [&](std::span<const NodeId> relays, const std::vector<planner::Harm>& harms) {
     must_wait.push_back({{"relays", names(network, relays)}, {"sessions", harm_rows(network, harms)}});
   };
   for (const planner::Trouble& trouble : troubles) {
     planner::StopPlanner stops(network, planner::conditions_of(map), tier.allocation, trouble, threads, stop);
+    if (&trouble == &troubles.front() && !absent.empty())
+      unprobed = relays_of(network, absent, stops.routes(), troubles.back().down());
     // As stopped, and not as failed, which would lower what their sessions must keep.
     if (!unheard.empty() && !stops.try_stop(unheard).empty())
       return fail("some relays have not answered just now: {:.500}", json::serialize(names(network, unheard)));
     if (question.most) {
+      std::erase_if(may_stop, is_unprobed);
       planner::StopPlanner::Wave wave = stops.choose(may_stop, *question.most);
       may_stop = std::move(wave.relays);
       for (const auto& [relay, harms] : wave.must_wait) add({&relay, 1}, harms);
@@ -136,6 +168,12 @@ Result<StopAnswer> judge_stop(const network::Map& map, const Tier& tier, std::sp
     if (stop.stop_requested()) return fail("the coordinator is stopping");
     if (may_stop.empty()) break;
     if (&trouble == &troubles.front()) rests_on = stops.routes();
+  }
+  // A wave leaves such relays out, and says why once it has no others.
+  const auto asked = std::ranges::find_if(question.relays, is_unprobed);
+  if (asked != question.relays.end() && may_stop.empty() == question.most.has_value()) {
+    return fail("{} is down, so the routes that it would have without {} cannot be probed",
+                network.node(unprobed.at(*asked)).name, network.node(*asked).name);
   }
   const std::set<NodeId> down = troubles.front().down();
   if (std::ranges::all_of(may_stop, [&](NodeId relay) { return down.contains(relay); })) rests_on.clear();

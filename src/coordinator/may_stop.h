@@ -25,6 +25,9 @@ std::string why_not_known(const Overview& overview);
 /// another, since a failure lowers the rate that a session must keep.
 std::vector<planner::Trouble> troubles_to_outlast(const Overview& overview);
 
+/// The banks whose gateways are down. No route from or to one can be probed.
+std::set<NodeId> absent_banks(const Overview& overview);
+
 struct StopAnswer {
   std::string json;
   /// A yes holds only if these carry data, except where they meet a failure that it has allowed for.
@@ -32,9 +35,10 @@ struct StopAnswer {
 };
 
 /// It may take seconds, on any thread. The `unheard` relays may have just failed, so no yes counts on them. If the
-/// sessions cannot do without them, the error says why the answer is not known.
+/// sessions cannot do without them, the error says why the answer is not known. So it does if a yes would take a relay
+/// from one of the `absent` banks.
 Result<StopAnswer> judge_stop(const network::Map& map, const Tier& tier, std::span<const planner::Trouble> troubles,
-                              std::span<const NodeId> unheard, const StopQuestion& question, size_t threads,
-                              const std::stop_token& stop = {});
+                              std::span<const NodeId> unheard, const std::set<NodeId>& absent,
+                              const StopQuestion& question, size_t threads, const std::stop_token& stop = {});
 
 }  // namespace relaymesh::coordinator

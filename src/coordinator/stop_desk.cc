@@ -7,11 +7,10 @@ namespace {
 
 constexpr int kMostPlansForAStop = 3;
 
-/// Not if the sender is down, or is of a release that takes no orders.
-bool can_be_probed(const Overview& overview, const planner::Route& route) {
+/// Not if the sender is absent, or is of a release that takes no orders.
+bool can_be_probed(const Overview& overview, const std::set<NodeId>& absent, const planner::Route& route) {
   const WatchedNode* sender = overview.board.last_heard(route.front());
-  if (sender == nullptr || overview.health.has_failed(route.front()) || route.size() > wire::kMaxRouteNodes)
-    return false;
+  if (sender == nullptr || absent.contains(route.front()) || route.size() > wire::kMaxRouteNodes) return false;
   return std::ranges::none_of(sender->members, [&](const auto& entry) {
     const WatchedProcess& member = entry.second;
     return !member.status.probed && member.receivers.contains(route.back()) &&
@@ -51,13 +50,15 @@ void StopDesk::plan(const InquiryPtr& inquiry, const std::set<NodeId>& present) 
   std::erase_if(unheard, [&](NodeId relay) { return present.contains(relay); });
   ++inquiry->plans;
   inquiry->troubles = troubles_to_outlast(now);
+  inquiry->absent = absent_banks(now);
   // The job holds no reply, which must end on the loop.
   const auto answer = std::make_shared<Result<StopAnswer>>();
   runtime_.offload(
       Work::kDisk,
-      [answer, map = inquiry->map, tier = mesh_.tier(), troubles = inquiry->troubles, unheard,
-       question = inquiry->question, threads = threads_,
-       stop = stop_.get_token()] { *answer = judge_stop(*map, *tier, troubles, unheard, question, threads, stop); },
+      [answer, map = inquiry->map, tier = mesh_.tier(), troubles = inquiry->troubles, unheard, absent = inquiry->absent,
+       question = inquiry->question, threads = threads_, stop = stop_.get_token()] {
+        *answer = judge_stop(*map, *tier, troubles, unheard, absent, question, threads, stop);
+      },
       lifetime_.guard([this, inquiry, answer] {
         inquiry->answer = std::move(*answer);
         inquiry->answer ? probe(inquiry) : inquiry->reply(tl::unexpected(inquiry->answer.error()));
@@ -68,8 +69,9 @@ void StopDesk::probe(const InquiryPtr& inquiry) {
   if (!has_its_map(*inquiry)) return;
   const Overview now = mesh_.overview();
   std::set<planner::Route> routes = std::move(inquiry->answer->rests_on);
-  std::erase_if(routes,
-                [&](const auto& route) { return inquiry->probed.contains(route) || !can_be_probed(now, route); });
+  std::erase_if(routes, [&](const auto& route) {
+    return inquiry->probed.contains(route) || !can_be_probed(now, inquiry->absent, route);
+  });
   probes_.ask(routes, std::bind_front(&StopDesk::weigh, this, inquiry, routes));
 }
 
@@ -92,11 +94,11 @@ void StopDesk::weigh(const InquiryPtr& inquiry, const std::set<planner::Route>& 
     }
     const NodeId from = route[found->second];
     const NodeId to = route[found->second + 1];
-    // The plan holds whether or not a known failure is real, and a bank that is down will return.
+    // The plan holds whether or not a known failure is real, and takes no relay from an absent bank.
     if (planner::is_closed(network, inquiry->troubles.front().for_sender(route.front()), from, to) ||
-        (to == route.back() && now.health.has_failed(to)))
+        inquiry->absent.contains(to))
       continue;
-    board_.note_failure(route.front(), {from, to}, now.now);
+    if (to != route.back() || !now.health.has_failed(to)) board_.note_failure(route.front(), {from, to}, now.now);
     failure = fmt::format("a probe of {} was lost between {} and {}", network.node(route.front()).name,
                           network.node(from).name, network.node(to).name);
   }

@@ -36,6 +36,7 @@ class StopDesk {
     int plans = 0;
     std::set<planner::Route> probed;
     std::vector<planner::Trouble> troubles;
+    std::set<NodeId> absent;  ///< The banks that were down when it planned.
     Result<StopAnswer> answer;
   };
   using InquiryPtr = std::shared_ptr<Inquiry>;

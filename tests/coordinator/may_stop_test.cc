@@ -31,7 +31,7 @@ struct MayStopTest : ::testing::Test, testing::EnrolledNetwork {
   }
   [[nodiscard]] bool may_stop(NodeId relay, std::optional<size_t> most = std::nullopt) const {
     const auto troubles = troubles_to_outlast(survey(current, nullptr, board, time.now(), {}));
-    return judge_stop(current, tier, troubles, {}, {{relay}, most}, 1).value().json.ends_with(R"("must_wait":[]})");
+    return judge_stop(current, tier, troubles, {}, {}, {{relay}, most}, 1).value().json.ends_with(R"("must_wait":[]})");
   }
 
   testing::VirtualTime time;

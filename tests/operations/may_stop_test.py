@@ -75,6 +75,28 @@ class MayStopTest(MeshTest):
         self.assertNotEqual(answer.returncode, 0, "the yes counted on r3")
         self.assertIn("r1 must wait", answer.stderr)
 
+    def test_a_bank_that_is_down_holds_up_the_stop_of_its_own_relays_only(self) -> None:
+        network = parallel_paths(3)
+        network.nodes.append(("c", "site", "", "c", 100_000))
+        network.sessions.append(("a", "c", 1, 1))
+        for relay in ("r4", "r5", "r6"):
+            network.nodes.append((relay, "relay", f"carrier-{relay}", "between", 100_000))
+            for bank in "ac":
+                network.connect(bank, relay)
+        lab = self.start(network)
+        lab.fault("kill", "b")
+        await_down(lab, "b")
+        eventually(lambda: ask(lab, "r4").returncode == 0, "r4 could stop", 0.2)
+
+        def names_the_bank(*words: object) -> bool:
+            answer = ask(lab, *words)
+            self.assertNotEqual(answer.returncode, 0, "the yes counted on routes that nobody probed")
+            return answer.returncode == 2 and "b is down" in answer.stderr
+
+        eventually(lambda: names_the_bank("r1"), "it named b", 0.2)
+        eventually(lambda: names_the_bank("--max", 2, "r1", "r2"), "it named b", 0.2)
+        eventually(lambda: ask(lab, "--max", 2, "r1", "r4").stdout == "r4\n", "the wave had only r4", 0.2)
+
     def test_the_answer_is_not_known_without_a_fresh_view(self) -> None:
         lab = self.start(parallel_paths(3))
         self.assertEqual(known(lab, "r1").stdout, "r1 may stop\n")
