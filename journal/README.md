@@ -723,6 +723,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Files came twice if the cursor was removed during an outage](bugs/cursor-forgotten-in-outage.md)
 - [Folders from a backup older than retention never got another batch](bugs/restored-folders-stick-at-410.md)
 - [`fork resolve` said "resending" of a withdrawn batch](bugs/resolve-says-it-resends-a-stopped-batch.md)
+- [`fork resolve` guessed which batches would be stopped](bugs/resolve-guesses-outcomes.md)
 - [Frequent restarts stopped the retention clock](bugs/restarts-stop-retention-clock.md)
 - [Full and failed members misjudged or misnamed themselves](bugs/full-and-failed-members.md)
 - [Going back to 0.2.0 stranded files in `sending/`](bugs/way-back-strands-files.md)

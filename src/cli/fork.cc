@@ -1,10 +1,10 @@
 #include <boost/json/serialize.hpp>
+#include <thread>
 
 #include "bank/client/fields.h"
 #include "cli/gateway_access.h"
 #include "cli/progress.h"
 #include "cli/text_table.h"
-#include "custody/receipts/receipt.h"
 
 namespace relaymesh::cli {
 namespace {
@@ -14,6 +14,8 @@ using bank::count_at;
 using bank::flag_at;
 using bank::list_at;
 using bank::text_at;
+
+constexpr Duration kOutcomesPatience = 10s;
 
 struct ForkOptions {
   GatewayAccess gateway;
@@ -69,24 +71,19 @@ struct Decision {
   std::string id;
   std::string sha256;
   bool is_resent = false;
-  /// It is withdrawn, stopped or past its expiry, so that no decision has it delivered.
-  bool is_doomed = false;
+  /// It, or one that it may be `After`, is withdrawn or has an expiry. Only its outcome tells whether it is delivered.
+  bool may_be_stopped = false;
 };
 
-bool is_doomed(const json::value& batch) {
-  const auto expiry = custody::parse_signing_time(text_at(batch, "/expires_at"));
-  return flag_at(batch, "/withdrawn") || bank::has(batch, "/outcome") ||
-         (expiry && *expiry < std::chrono::system_clock::now());
-}
+using Kept = std::map<std::string, bank::Batch>;
 
 /// Those of them that the outbox has, by id.
-Result<std::map<std::string, bank::Batch>> find_kept(bank::Client& client, const PeerChannel& peer,
-                                                     const std::vector<Decision>& decisions) {
+Result<Kept> find_kept(bank::Client& client, const PeerChannel& peer, const std::vector<Decision>& decisions) {
   std::vector<std::string> ids;
   ids.reserve(decisions.size());
   for (const Decision& decision : decisions) ids.push_back(decision.id);
   RM_ASSIGN(const bank::Page page, client.find_sent(peer, ids));
-  std::map<std::string, bank::Batch> kept;
+  Kept kept;
   for (const bank::Batch& batch : page.batches) kept[batch.id] = batch;
   for (const Decision& decision : decisions) {
     if (kept[decision.id].sha256 != decision.sha256) kept.erase(decision.id);
@@ -120,6 +117,34 @@ Status carry_out(bank::Client& client, const PeerChannel& peer, const json::valu
       answer ? answer->refusal().value().message : answer.error().message, peer.arguments());
 }
 
+bool is_undecided(const Decision& one, const Kept& kept) {
+  const auto batch = kept.find(one.id);
+  return one.is_resent && one.may_be_stopped && (batch == kept.end() || batch->second.is_pending);
+}
+
+std::string_view word_for(const Decision& one, const Kept& kept) {
+  // The gateway keeps a batch that was not named only to stop it.
+  if (!one.is_resent) return kept.contains(one.id) ? "stopped" : "dropped";
+  if (is_undecided(one, kept)) return "undecided";
+  return kept.contains(one.id) && !kept.at(one.id).outcome.empty() ? "stopped" : "resending";
+}
+
+void print_outcomes(bank::Client& client, const PeerChannel& peer, const std::vector<Decision>& decisions) {
+  Kept kept;
+  const auto has_undecided = [&] {
+    return std::ranges::any_of(decisions, [&](const Decision& one) { return is_undecided(one, kept); });
+  };
+  for (const auto deadline = std::chrono::steady_clock::now() + kOutcomesPatience;;
+       std::this_thread::sleep_for(200ms)) {
+    if (Result<Kept> found = find_kept(client, peer, decisions)) kept = std::move(*found);
+    if (!has_undecided() || std::chrono::steady_clock::now() >= deadline) break;
+  }
+  for (const Decision& one : decisions) fmt::print("{:9}  {}\n", word_for(one, kept), one.id);
+  if (has_undecided())
+    fmt::print("An undecided batch may be delivered or stopped: `relaymesh trace {} ID` will tell.\n",
+               peer.arguments());
+}
+
 Status resolve(const ForkOptions& options) {
   // The parser counts a flag that is set to false as a decision.
   if (options.resend.empty() && !options.resend_all && !options.drop_all)
@@ -130,19 +155,16 @@ Status resolve(const ForkOptions& options) {
 
   const std::set<std::string> named(options.resend.begin(), options.resend.end());
   std::vector<Decision> decisions;
+  bool may_be_stopped = false;
   for (const json::value& batch : list_at(fork, "/in_doubt")) {
+    may_be_stopped |= flag_at(batch, "/withdrawn") || bank::has(batch, "/outcome") || bank::has(batch, "/expires_at");
     const std::string id = text_at(batch, "/id");
     const bool is_resent = flag_at(batch, "/can_resend") && (options.resend_all || named.contains(id));
-    decisions.push_back({id, text_at(batch, "/sha256"), is_resent, is_doomed(batch)});
+    decisions.push_back({id, text_at(batch, "/sha256"), is_resent, may_be_stopped});
   }
   const json::value resend = options.resend_all ? json::value("all") : json::array(named.begin(), named.end());
   RM_TRY(carry_out(client, options.peer, resend, decisions));
-  // The gateway keeps a batch that was not named only to stop it.
-  const auto kept = find_kept(client, options.peer, decisions).value_or(std::map<std::string, bank::Batch>());
-  for (const Decision& one : decisions) {
-    const std::string_view unsent = one.is_resent || kept.contains(one.id) ? "stopped" : "dropped";
-    fmt::print("{:9}  {}\n", one.is_resent && !one.is_doomed ? "resending" : unsent, one.id);
-  }
+  print_outcomes(client, options.peer, decisions);
   fmt::print("The session goes on from the chain of {}.\n", options.peer.peer);
   return {};
 }

@@ -46,6 +46,7 @@ class DamagedBacklogTest(CaseTest):
         mesh["b"].stop()
         pay.submit("report", report)
         pay.submit("debit")
+        pay.submit("credit", headers={"After": "debit"})
         insist(lambda: pay.withdraw("debit"), 202)
         a.stop()
         flip_a_bit(a, report)
@@ -55,3 +56,5 @@ class DamagedBacklogTest(CaseTest):
         printed = a.command("fork", "resolve", "b", "--channel", "pay", "--resend-all", check=True).stdout
         self.assertEqual(pay.outcome("debit").status, 410)
         self.assertNotIn("resending  debit", printed, "it says that it resends a withdrawn payment")
+        self.assertEqual(pay.outcome("credit").status, 410)
+        self.assertNotIn("resending  credit", printed, "it says that it resends one that follows that payment")
