@@ -275,6 +275,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`may-stop` still said yes beside a dead relay, on some maps](bugs/may-stop-still-says-yes-beside-a-dead-relay.md)
 - [`may-stop` counted on a relay that dropped everything](bugs/may-stop-counts-on-an-unreported-dropper.md)
 - [`may-stop` said yes on unprobed routes while a bank was down](bugs/may-stop-says-yes-while-a-bank-is-down.md)
+- [The probes of `may-stop` filled narrow links](bugs/probes-fill-narrow-links.md)
 - [`max_ms` took an instant channel's extra protection](bugs/max-ms-thins-an-instant-channel.md)
 - [A link of over 1 s each way never connected](bugs/slow-link-never-connects.md)
 - [A standby session missed forgers on its spare routes](bugs/standby-misses-forgers-on-its-spare-routes.md)

@@ -79,7 +79,7 @@ A lost probe counts as a failed link for 30 s, and the coordinator plans again, 
 |---|---|
 | The order goes with the answer to a status, though that adds up to 2 s | A gateway reports to every coordinator, but polls only one for advice |
 | A silent or late probe is tried three times, and a lost or corrupt one once | A busy machine makes the first kind, and each would hold up stops for 30 s |
-| A bank with few routes probes each up to eight times | A relay may drop only a part |
+| A bank with few routes probes each up to eight times, if its links have room | A relay may drop only a part |
 | The gateway checks each route against its own map and policy, and sends 50 probes a second after the first 20,000 | The coordinator is not trusted with a bank's money or its policy |
 
 An earlier design let each gateway choose spare routes to probe. On three idle routes it took false yeses from 5 of 5 to none beside a relay that dropped or rewrote, and to 1 of 5 beside one that dropped selectively.

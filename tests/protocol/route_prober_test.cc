@@ -27,6 +27,26 @@ TEST_F(RouteProberTest, StopsAtARelayThatDropsOrRewrites) {
   }
 }
 
+TEST(NarrowRoutes, AreNotFilledByTheirProbes) {
+  std::vector<network::Link> links = small_network().links();
+  for (network::Link& link : links) link.capacity_mbps = 0.024;
+  network::Session session = small_session(1);
+  session.mbps = 0.005;
+  const network::Network narrow(small_network().nodes(), links, {session});
+  const std::vector<wire::Route> routes = planner::disjoint_routes(narrow, {session.from, session.to, 2});
+  StreamMesh mesh(narrow, session);
+  mesh.mesh.time.run_for(30s);
+  size_t sent_bytes = 0;
+  mesh.mesh.on_send = [&](const VirtualNode& from, NodeId to, const wire::Frame& frame) {
+    if (from.id() == session.from && to == routes[0][1]) sent_bytes += frame.size();
+  };
+  std::optional<protocol::ProbedRoutes> found;
+  mesh.sender().endpoint->probe(routes, [&](protocol::ProbedRoutes probed) { found = std::move(probed); });
+  ASSERT_TRUE(mesh.mesh.time.run_until([&] { return found.has_value(); }, 10s));
+  EXPECT_THAT(found.value().links_crossed, ::testing::ElementsAre(routes[0].size() - 1, routes[1].size() - 1));
+  EXPECT_LT(sent_bytes, 4500) << "the link carries 3,000 bytes a second";
+}
+
 TEST_F(RouteProberTest, TakesNoRouteThatASessionCouldNot) {
   const NodeId from = mesh.session.from;
   const NodeId to = mesh.session.to;

@@ -17,6 +17,30 @@ constexpr Duration kBetweenProbingTurns = 5ms;
 constexpr double kOrderedProbesPerSecond = 50;
 constexpr double kOrderedProbesAtOnce = 20'000;
 constexpr Duration kOrderLasts = 10s;
+/// The rate at which a large probe, with its plan, takes about a second.
+constexpr double kMbpsForAProbe = 0.016;
+
+/// How many probes each route gets. More than a second's worth would make a narrow link look failed.
+std::vector<size_t> probes_for(const network::Network& network, const std::vector<wire::Route>& routes) {
+  const auto links_of = [&](const wire::Route& route) {
+    std::vector<LinkId> links;
+    for (size_t hop = 1; hop < route.size(); ++hop)
+      links.push_back(network.find_link(route[hop - 1], route[hop]).value());
+    return links;
+  };
+  std::map<LinkId, double> crossings;
+  for (const wire::Route& route : routes) {
+    for (const LinkId link : links_of(route)) ++crossings[link];
+  }
+  std::vector<size_t> counts;
+  for (const wire::Route& route : routes) {
+    double most = static_cast<double>(std::min(kProbesToSpread / routes.size(), kMostProbesForARoute));
+    for (const LinkId link : links_of(route))
+      most = std::min(most, network.link(link).capacity_mbps / kMbpsForAProbe / crossings[link]);
+    counts.push_back(route.empty() ? 0 : static_cast<size_t>(std::max(most, 1.0)));
+  }
+  return counts;
+}
 
 }  // namespace
 
@@ -31,10 +55,12 @@ void RouteProber::probe(std::vector<wire::Route> routes, const std::function<boo
   const size_t count = order->routes.size();
   order->found.links_crossed.resize(count);
   order->expires = context_.now() + kOrderLasts;
-  const size_t each = std::clamp<size_t>(kProbesToSpread / std::max<size_t>(count, 1), 1, kMostProbesForARoute);
-  for (size_t at = 0; at < each * count; ++at) {
-    const wire::Route& route = order->routes[at % count];
-    if (!is_allowed(route) || !is_served(route.back())) continue;
+  for (wire::Route& route : order->routes) {
+    if (!is_allowed(route) || !is_served(route.back())) route.clear();
+  }
+  const std::vector<size_t> probes = probes_for(context_.network(), order->routes);
+  for (size_t at = 0; at < kMostProbesForARoute * count; ++at) {
+    if (at / count >= probes[at % count]) continue;
     waiting_.push_back({order, at % count});
     ++order->open;
   }
