@@ -264,6 +264,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [The channels to a peer that was down left the other peers almost no room](bugs/channels-starve-other-peers.md)
 - [The first start on a store of 0.2.0 failed on a full disk](bugs/upgrade-needs-free-disk.md)
 - [The ledger is too high while an attacker moves (open)](bugs/ledger-counts-dropped-frames.md)
+- [The upgrade makes hot folders hold every file after an earlier fork and a lost disk (open)](bugs/upgrade-holds-every-file.md)
 - [Three forks come though the receiver's disk is sound (open)](bugs/forks-with-one-sound-disk.md)
 - [Two half-received batches keep each other out](bugs/two-saved-parts-block-each-other.md)
 - [Two mixers can draw dependent weights (open)](bugs/mixers-draw-dependent-weights.md)
@@ -274,8 +275,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`may-stop` allowed a relay that led to a dead one](bugs/may-stop-allows-an-uplink-to-a-dead-relay.md)
 - [`may-stop` still said yes beside a dead relay, on some maps](bugs/may-stop-still-says-yes-beside-a-dead-relay.md)
 - [`may-stop` counted on a relay that dropped everything](bugs/may-stop-counts-on-an-unreported-dropper.md)
-- [`may-stop` said yes on unprobed routes while a bank was down](bugs/may-stop-says-yes-while-a-bank-is-down.md)
-- [The probes of `may-stop` filled narrow links](bugs/probes-fill-narrow-links.md)
 - [`max_ms` took an instant channel's extra protection](bugs/max-ms-thins-an-instant-channel.md)
 - [A link of over 1 s each way never connected](bugs/slow-link-never-connects.md)
 - [A standby session missed forgers on its spare routes](bugs/standby-misses-forgers-on-its-spare-routes.md)
@@ -993,6 +992,8 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`map publish --wait` repeated a `403` until its timeout](bugs/publish-repeats-a-403.md)
 - [`map publish --wait` said that every node had the map, though a member lacked it](bugs/waiting-member-hides-the-list.md)
 - [`may-stop` said yes beside a failure, and batches were then refused](bugs/may-stop-says-yes-beside-a-failure.md)
+- [`may-stop` said yes on unprobed routes while a bank was down](bugs/may-stop-says-yes-while-a-bank-is-down.md)
+- [The probes of `may-stop` filled narrow links](bugs/probes-fill-narrow-links.md)
 - [`plan --each` missed a stall of small batches](bugs/each-judges-one-plan.md)
 - [`plan --scale` let a standby session grow twice as far as it can](bugs/scale-mixes-plans.md)
 - [`plan` showed other routes than the mesh ran](bugs/plan-breaks-ties-by-place.md)
