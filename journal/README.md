@@ -264,6 +264,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [The channels to a peer that was down left the other peers almost no room](bugs/channels-starve-other-peers.md)
 - [The first start on a store of 0.2.0 failed on a full disk](bugs/upgrade-needs-free-disk.md)
 - [The ledger is too high while an attacker moves (open)](bugs/ledger-counts-dropped-frames.md)
+- [A standby session's lease is too short on long routes, and too long with sparse batches (open)](bugs/standby-lease-is-wrong-at-the-edges.md)
 - [The upgrade makes hot folders hold every file after an earlier fork and a lost disk (open)](bugs/upgrade-holds-every-file.md)
 - [Three forks come though the receiver's disk is sound (open)](bugs/forks-with-one-sound-disk.md)
 - [Two half-received batches keep each other out](bugs/two-saved-parts-block-each-other.md)

@@ -5,9 +5,12 @@ import time
 
 from channel import Channel
 from fixture import MeshTest, parallel_paths
+from known_bug import known_bug
 from waiting import awaited, within
 
 BATCH_BYTES = 220_000
+# Longer than the lease.
+SPARSE_GAP_S = 4
 
 
 class StandbyTest(MeshTest):
@@ -40,6 +43,16 @@ class StandbyTest(MeshTest):
                 self.lab.fault("misbehave", relay, "forge")
             self.assertTrue(within(15, is_refused, 0.25), "it goes on accepting")
             self.doCleanups()
+
+    @known_bug("accepted on a broken cut", by_chance=True)
+    def test_a_standby_session_with_sparse_batches_accepts_none_beside_forgers(self) -> None:
+        self.start_on_standby()
+        for relay in ("r2", "r3"):
+            self.lab.fault("misbehave", relay, "forge")
+        for _ in range(2):
+            time.sleep(SPARSE_GAP_S)
+            status = self.to_b.put(os.urandom(8).hex(), os.urandom(2000), wait=2).status
+        self.assertNotIn(status, (200, 202), "accepted on a broken cut")
 
     def test_the_bill_of_a_standby_session_settles_soon_after_each_restart_of_its_relay(self) -> None:
         """Promise 5 allows 5 s. This allows 15."""

@@ -141,6 +141,26 @@ TEST(RepeatedCombinations, AreNoticedByTheMixerThatTheyLeaveShort) {
   known_bug("kMarkShort", [&] { EXPECT_NE(mixed.marks & wire::kMarkShort, 0); });
 }
 
+TEST(StandbySessions, OnLongRoutesRefuseNothingWhenOneRelayDies) {
+  known_bug("refused within z", 16, [](uint64_t run) {
+    const DrawnNetwork id("a-r1 a-r2$ a-r3$ r1-b r2-b r3-b$", 1000, 1500);
+    StreamMesh mesh(id.network(), {id["a"], id["b"], 1, 1, network::FailureUnit::kRelay, network::Surplus::kStandby});
+    const auto refusals_in = [&](uint64_t seconds) {
+      int refusals = 0;
+      for (uint64_t second = 0; second < seconds; ++second) {
+        mesh.intake();
+        mesh.turns_batches_away() ? void(++refusals) : mesh.offer(2000);
+        mesh.mesh.time.run_for(1s);
+      }
+      return refusals;
+    };
+    refusals_in(60 + run);
+    ASSERT_EQ(refusals_in(12), 0) << "with no fault";
+    mesh.kill(id["r1"]);
+    EXPECT_EQ(refusals_in(24), 0) << "refused within z";
+  });
+}
+
 /// 75 Mbit/s for each would fill the uplinks exactly.
 TEST(StandbySessions, OnThreeUplinksGetAllThatFits) {
   const DrawnNetwork id("a-r1 a-r2$ a-r3$ r1-b r2-b r3-b$ r1-c r2-c r3-c$", 100);
