@@ -7,3 +7,5 @@
 - **Not chosen:** Outranking the peer's era with no second command. The members cannot tell a fast clock from a takeover that really was later, and two sides would oust each other for ever.
 - **Test:** `test_a_fast_clock_at_one_takeover_does_not_block_the_next` and `test_a_takeover_that_is_repeated_outranks_the_one_that_a_peer_names`.
 - **Cost:** Nine bytes in each heartbeat. A peer of 0.7.0 or earlier names its era only when it sends to the bank. A peer that names a false era can raise the number of a takeover that the staff order, though not so far that none can follow.
+
+**Still open,** and caused by this fix, as a second tester (a model) showed. A takeover goes by the median of the members' last clocks, so two lost members that were fast outvote a survivor that is right. The next takeover must then be repeated. The old bug took only one wrong clock, so the fix stays.

@@ -5,4 +5,4 @@
 - **Cause:** A peer may draw 16 times what it has here in an hour. That counted 100 bytes for each name, but the peer was charged for the properties too.
 - **Fix:** Names count as what their slices and their properties in memory take, if that is more.
 - **What is left:** They still come at 3 MB/s, which is what the links allow one bank's answers.
-- **Test:** `BatchProperties.CountInWhatASenderMayDrawToRecoverItsNames`, on virtual time. It replaces a test of real processes that took two minutes, and whose limit a loaded machine could pass.
+- **Test:** `BatchProperties.CountInWhatASenderMayDrawToRecoverItsNames`, on virtual time, and `test_properties_do_not_stall_the_recovery_of_names`.

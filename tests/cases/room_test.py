@@ -3,6 +3,8 @@
 import os
 import shutil
 
+from known_bug import known_bug
+from member_group import Group
 from plain_mesh import CaseTest, star
 from waiting import awaited, within
 
@@ -56,4 +58,37 @@ class RoomTest(CaseTest):
             return receipt.status == 200
 
         self.assertTrue(within(40, lambda: all([collects(sender) for sender in "ac"])),
+                        "the two parts keep each other out")
+
+    @known_bug("the two parts keep each other out")
+    def test_two_half_received_batches_are_delivered_to_a_group_that_has_room_for_either(self) -> None:
+        """As for a lone gateway, but two members own the two senders' shards."""
+        size = 60 * MIB
+        network = star("abc", link_mbps=60, session_mbps=30)
+        network.sessions = [(sender, "b", 30, 1) for sender in "ac"]
+        mesh = self.mesh(network)
+        group = Group(mesh, "b")
+        for member in group.members:
+            self.mount_small_disk(member.data, 500)
+        group.start()
+        b = group.members[0]
+        for sender in "ac":
+            b.channel(sender).collect(mesh[sender].channel("b").deliver("first"))
+            before = shutil.disk_usage(b.data).free
+            mesh[sender].channel("b").submit("large", os.urandom(size))
+            awaited(lambda: before - shutil.disk_usage(b.data).free > 0.7 * size, "most had crossed", 0.01)
+            mesh[sender].kill()
+        for member in group.members:
+            member.stop()
+        for member in group.members:
+            member.start()
+        group.await_rest()
+        self.assertIsNot(group.roles("a")[0], group.roles("c")[0])
+        for member in group.members:
+            with open(member.data / "another-programs-file", "wb") as file:
+                # A running gateway holds 60 MiB of its reserve in a file.
+                os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(member.data).free - RESERVE + 56 * MIB)
+        for sender in "ac":
+            mesh[sender].start()
+        self.assertTrue(within(20, lambda: any(mesh[one].channel("b").look_up("large").status == 200 for one in "ac")),
                         "the two parts keep each other out")

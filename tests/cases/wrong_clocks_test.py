@@ -3,6 +3,7 @@
 import time
 
 from channel import Channel
+from known_bug import known_bug
 from member_group import Group
 from nodes import Node, WallClock, clock_out_by
 from plain_mesh import CaseTest
@@ -54,6 +55,28 @@ class WrongClocksTest(CaseTest):
         first, fast = self.take_over_twice(restarts_alone=True)
         take_over(first, fast)
         self.assertTrue(is_delivered_soon(first.channel("b"), "after"), "the peer refuses the third takeover")
+
+    @known_bug("the peer refuses the second takeover")
+    def test_fast_clocks_of_the_lost_members_do_not_block_the_next_takeover(self) -> None:
+        group = Group(self.mesh())
+        *lost, right = group.members
+        true_clock = dict(lost[0].environment)
+        for member in lost:
+            member.environment |= clock_out_by(HOUR_S)
+        group.start()
+        lost[0].channel("b").deliver("before")
+        for member in lost:
+            member.kill()
+        take_over(right, *lost)
+        taken_over_at = int(time.time())
+        right.channel("b").deliver("between")
+        right.kill()
+        for member in lost:
+            member.environment = dict(true_clock)
+            member.start()
+        awaited(lambda: int(time.time()) > taken_over_at, "the next second began")
+        take_over(lost[0], right)
+        self.assertTrue(is_delivered_soon(lost[0].channel("b"), "after"), "the peer refuses the second takeover")
 
     def test_a_clock_that_has_stepped_often_can_be_set_back(self) -> None:
         """Each step begins a new boot, of which other nodes remember 1,024. A batch makes the receiver notice it."""
