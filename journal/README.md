@@ -240,7 +240,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [An overloaded channel of expiring payments stores nothing (open)](bugs/burst-with-expiries-stores-nothing.md)
 - [An overloaded mesh stalls sessions, slows them and doubts sound routes (open)](bugs/overload-stalls-sessions.md)
 - [The backlog of a stoppable channel stays in memory with its properties (open)](bugs/stoppable-backlog-stays-in-memory.md)
-- [`clearing` thinned a surplus on a full machine](bugs/clearing-thins-a-surplus-on-a-full-machine.md)
+- [`clearing` thins a surplus on a full machine (partly open)](bugs/clearing-thins-a-surplus-on-a-full-machine.md)
 - [`mesh_overload` failed on a `503` that no gateway could avoid](bugs/overload-test-forbids-a-503.md)
 - [An owner kept a session that only another member could carry](bugs/owner-lacks-the-right-relays.md)
 - [Answers come late after a lag, or from a gateway that seldom runs (open)](bugs/answers-come-late-after-a-lag.md)
