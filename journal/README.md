@@ -242,6 +242,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [The backlog of a stoppable channel stays in memory with its properties (open)](bugs/stoppable-backlog-stays-in-memory.md)
 - [`clearing` thins a surplus on a full machine (partly open)](bugs/clearing-thins-a-surplus-on-a-full-machine.md)
 - [`mesh_overload` failed on a `503` that no gateway could avoid](bugs/overload-test-forbids-a-503.md)
+- [A test asked for a group's status as its shards moved back](bugs/status-asked-as-shards-move-back.md)
 - [An owner kept a session that only another member could carry](bugs/owner-lacks-the-right-relays.md)
 - [Answers come late after a lag, or from a gateway that seldom runs (open)](bugs/answers-come-late-after-a-lag.md)
 - [Busy members took each other for dead](bugs/starved-members-are-taken-for-dead.md)

@@ -114,3 +114,8 @@ CPU seconds for a wave of 60 on `close`, from `may_stop_bench`, in single runs o
 |---|---|---|---|
 | One carrier | 2.8 and 3.3 for the first two | 0.06 to 0.5 | 8 |
 | Two carriers | 1.7, 11, 21 and 30 for the first four | 0.4 to 1.5 | 39, for 31 relays |
+
+## The rolling restart, with probes
+
+Do probes still let a whole mesh be upgraded? That takes the close's 600 relays, so `bench/coordinator/rolling_restart.py` ran once on 32 cores of its own, at 1 Gbit/s.
+Nine waves were each chosen in about 3 s, and 17 relays had to wait for the dark carrier. No batch was refused, and the p99 was 0.47 s. But the run failed, since one relay with no fault was named as bad. That was not traced.

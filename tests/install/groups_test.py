@@ -22,7 +22,9 @@ class GroupsTest(PageTest):
                 self.hand_over_a_later_release()
                 self.follow("upgrading", "A group")
         self.await_whole_mesh()
-        status = self.on("gw2", CLIENT_VARIABLES + "relaymesh group status")
+        # Shards move back to the last member a few seconds after its upgrade, and are not served as they do.
+        status = self.on("gw2", CLIENT_VARIABLES + "until status=$(relaymesh group status) && "
+                         "grep -Eq 'gw3[^ ]+ +up +[1-9]' <<< $status; do sleep 0.2; done; echo \"$status\"")
         self.assertRegex(status, r"(?s)gw1\S+ +up.*gw2\S+ +up.*gw3\S+ +up")
         self.assertIn('"seq":1,', self.on("gw1", CLIENT_VARIABLES + "relaymesh send bank-b first.txt --json"))
         self.assertNotIn("unit_failed", self.logs())
